@@ -381,6 +381,20 @@ def test_a_drain_that_another_command_ends_is_a_failure(configure, kind, undo):
 
 
 @pytest.mark.release_only
+def test_a_drain_takes_no_loss_of_memory_for_an_undrain(configure):
+    cluster = configure().start()
+    worker, device = cluster.connect(0), cluster.devices[0]
+    claim, requests = worker.claim(1), worker.release_requests()
+    with started(cluster.dir, "device", "drain", "0", "--wait", "120s") as drain:
+        assert requests.get(60).blocks == claim.blocks
+        cluster.managers[0].kill()
+        device.kill()
+        device.wipe_memory()
+        device.start()
+        assert drain.wait(timeout=60) == 0
+
+
+@pytest.mark.release_only
 def test_a_drain_that_waits_for_another_device_does_not_override_an_undrain(configure):
     cluster = configure(devices=2).start()
     cluster.tenure("silence", "--suspend", "1h")

@@ -135,21 +135,23 @@ int drain(const Common& common, const DeviceFlags& flags) {
   }
   control::Heads heads;
   device.stop_asking();  // a head has room for only a few requests
+  // New memory that still waits for the policy does not drain yet, but grants nothing.
+  const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
   poll_until(flags.wait, kLookAgain, [&] {
     heads = device.look();
-    if (heads.grants() && !device.status().policy.drains(device.index())) return true;
+    if (grants() && !device.status().policy.drains(device.index())) return true;
     device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
     if (!heads.ok() || heads.held() > 0) return false;
-    if (outcome.complete()) return !heads.grants();
+    if (outcome.complete()) return !grants();
     // An order that had to wait for a device would override an undrain all that time.
     const control::PoolStatus pool = device.status();
     if (!pool.policy.drains(device.index()) || !pool.unreached.empty()) return false;
     outcome = device.set_duty(Duty::kDraining);
-    return outcome.unreached.empty() && !heads.grants();
+    return outcome.unreached.empty() && !grants();
   });
   if (!heads.ok())
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
-  if (heads.grants()) {
+  if (grants()) {
     throw std::runtime_error(
         fmt::format("device {} grants claims again: its drain was ended meanwhile", device.index()));
   }
