@@ -45,7 +45,7 @@ int down(const Common& common, const std::optional<unsigned>& retired) {
   const cluster::Config config = what_is_known(cluster::canonical_folder(common.dir));
   // An `up` that began meanwhile would lose its memory under it. A folder that is gone has no lock.
   const cluster::Path lock_file = config.dir / supervisor::kLockFile;
-  const Fd lock(open(lock_file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  const Fd lock(open(lock_file.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));  // NFS locks no other
   bool running = false;
   const auto is_stopped = [&] {
     const bool is_locked = !lock || lock_within(0s, lock, LOCK_EX, lock_file);
