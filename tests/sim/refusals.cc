@@ -32,8 +32,11 @@ void Refusals::judge(const Refusal& refusal) {
 void Refusals::judge_eviction(const User& user, const ClaimRequest& request, BlockCount own) {
   const Time since = world_.now() - kOldNews;
   if (!can_judge(user, since) || share_may_bind(user, since)) return;
-  // A worker evicts for memory by itself, with no share.
-  if (std::ranges::any_of(world_.servers, &Server::is_short_of_memory)) return;
+  // A worker whose write was refused evicts for memory by itself, with no share.
+  const auto has_refused = [&](const Server& server) {
+    return server.has_refused_memory_to(user.process.pid);
+  };
+  if (std::ranges::any_of(world_.servers, has_refused)) return;
   world_.scheduler.count("evictions that only the devices could explain");
   if (const Server* server = with_room(request.blocks + own, request.contiguous, since)) {
     world_.scheduler.fail("refusal: {} had to evict while d{} had room", user.process.name,

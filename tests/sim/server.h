@@ -1,6 +1,8 @@
 // A real device, with what its server and its machine would give it: memory, a clock, keys and a log.
 #pragma once
 
+#include <set>
+
 #include "control/pool/site.h"
 #include "core/base/system.h"
 #include "device/memory/device.h"
@@ -17,6 +19,7 @@ class Server final : private log::Sink {
 
   bool running() const { return device_.has_value(); }
   bool is_short_of_memory() const { return memory_budget_ != 0; }
+  bool has_refused_memory_to(Pid worker) const { return refused_memory_.contains(worker); }
   void start();
   void pause_until(Time end) { paused_until = std::max(paused_until, end); }
   void kill();
@@ -71,6 +74,7 @@ class Server final : private log::Sink {
   const Key root_;
   const DeviceTime epoch_;
   const uint64_t memory_budget_;
+  std::set<Pid> refused_memory_;
   bool retired_ = false;
   std::optional<std::pair<device::Image, DeviceTime>> copy_;
   std::optional<DeviceTime> older_copy_from_;
