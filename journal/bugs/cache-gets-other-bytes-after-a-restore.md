@@ -10,7 +10,12 @@
 The first draft had a hash of its own, which XXH3 replaced.
 
 **Cost.** Each set and get reads its bytes once more; [the timings](../performance/release-0.4.0.md) have the figures. Each value takes a link, and the build needs xxHash's header.
-Gets that run at once into one buffer spoil each other's bytes, as before, and now also lose their values.
+A set whose buffer changes during the call stores a value that misses.
+
+**Two regressions** were found by the model that tested the fix, and mended.
+
+- Gets that shared a scratch buffer failed the check, and withdrew good values. After a mismatch, the reader now loads the value into a buffer of its own, and goes by that. `test_gets_may_share_a_buffer_for_what_they_do_not_want` fails without it.
+- With the index's file system full, links ran out before entries, and sets of several pieces failed for good. Such a set now evicts up to one value for each piece. `Store.ASetOfSeveralPiecesEvictsAsManyValuesForTheirLinks` fails without that.
 
 **Left.** A value that a library of 0.3.0 set, or reads, is not checked. Nor is a permit that a program passes around itself: if its writer is gone, a restore has no witness.
 

@@ -77,6 +77,15 @@ def test_arrays_go_in_and_out_without_copies(cluster, open_cache):
     assert not tail.any()
 
 
+def test_gets_may_share_a_buffer_for_what_they_do_not_want(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    items = {str(n): value_of(n, 100) for n in range(10)}
+    assert all(cache.set_many(items))
+    scratch, pages = bytearray(28), [bytearray(72) for _ in items]
+    assert cache.get_many_into(list(items), [[scratch, page] for page in pages]) == [100] * 10
+    assert pages == [value[28:] for value in items.values()]
+
+
 def test_batches_may_be_longer_than_one_request(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     items = {bytes(1000) + b"%d" % n: value_of(n, n) for n in range(1000)}

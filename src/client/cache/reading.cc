@@ -16,6 +16,18 @@ bool fits(const CacheGet& item, uint64_t size) {
   return item.exact ? size == room : size <= room;
 }
 
+// The caller's buffers may overlap, so only a load into one of our own can show that the device is at fault.
+bool has_digest(Worker& worker, const Location& location, uint64_t digest, Timeout timeout,
+                const Interrupted& interrupted, Moved& outcome) {
+  std::vector<std::byte> bytes(location.size);
+  const std::vector<std::span<std::byte>> parts{bytes};
+  const auto place = std::make_unique<const Location>(location);  // none of these may be on the stack
+  std::vector<Loader::Value> load{{place.get(), parts}};
+  Loader::move(worker, load, timeout, interrupted);
+  outcome = load[0].outcome;
+  return digest == digest_of(std::span(parts), location.size);
+}
+
 // Returns the items that are worth another attempt.
 absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, const CacheOptions& options,
                                           const Interrupted& interrupted, std::span<CacheGet* const> items) {
@@ -40,13 +52,17 @@ absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, co
   for (size_t at = 0; at < found.size(); ++at) {
     const auto& [item, location] = found[at];
     const std::optional<uint64_t> digest = index.noted_digest(location);
+    Moved& outcome = loads[at].outcome;
+    const bool is_sound = outcome != Moved::kWhole || !digest ||
+                          *digest == digest_of(item->parts, location.size) ||
+                          has_digest(worker, location, *digest, options.timeout, interrupted, outcome);
     if (!index.end_read(location.entry)) {
       again.push_back(item);
       continue;
     }
-    if (loads[at].outcome != Moved::kWhole) continue;
+    if (outcome != Moved::kWhole) continue;
     // A device that was put back to before the set has other bytes, and its writer may not be there to tell.
-    if (digest && *digest != digest_of(item->parts, location.size)) {
+    if (!is_sound) {
       index.withdraw(location.entry);
     } else {
       item->loaded = true;

@@ -149,6 +149,7 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
         std::clamp(beyond(backed, 2 * kBlockBytes), size, most_bytes);  // blocks are not filled exactly
   }
   absl::InlinedVector<ValuePiece, 4> pieces;
+  size_t for_links = 0;  // the values evicted
   for (uint64_t missing = size;;) {
     if (missing > 0) {
       if (const std::optional<ValuePiece> piece = free_.take(missing, shortest_piece(size))) {
@@ -164,8 +165,11 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
     } else if (const std::optional<EntryRef> added = editor_.add(name, size, pieces)) {
       charge(name.space, size);
       return added;
-    } else if (pieces.size() > 1 || !evict_oldest(order_)) {
-      break;  // for lack of links, of which most values would give back only one
+    } else {
+      // It needs a link for each piece. Each value gives one back, unless a keeper of 0.3.0 stored it.
+      const bool has_hope = for_links < pieces.size() && for_links + values_ >= pieces.size();
+      if (!has_hope || !evict_oldest(order_)) break;
+      ++for_links;
     }
   }
   for (const ValuePiece piece : pieces) free_.give_back(piece);

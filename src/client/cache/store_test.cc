@@ -353,6 +353,14 @@ TEST(Store, ASetThatFindsNoLinkEvictsNothing) {
   EXPECT_EQ(cache.present("a"), "a");
 }
 
+TEST(Store, ASetOfSeveralPiecesEvictsAsManyValuesForTheirLinks) {
+  TestCache cache;
+  for (const char* key : {"a", "b", "c", "d"}) ASSERT_TRUE(cache.set(key, 100));
+  cache.index->header().links_used = kMaxLinks;
+  EXPECT_TRUE(cache.set("e", 2 * kBlockBytes));
+  EXPECT_EQ(cache.present("de"), "de");
+}
+
 TEST(Store, NoFlippedBitOfAValuesPlaceLeadsAReaderOrTheKeeperToOtherBytes) {
   TestCache cache;
   ASSERT_TRUE(cache.set("a", 4096) && cache.set("b", kBlockBytes + 4096));
