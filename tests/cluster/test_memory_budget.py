@@ -1,5 +1,6 @@
 """A cache that evicts goes on storing once backing memory is used up."""
 
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -26,12 +27,14 @@ def start(configure, devices, size, budget=BUDGET):
 class Writing(Evicting):
     """It drops a claim whose write fails."""
 
+    pause = 0.002
+
     def __init__(self, get, value=VALUE):
         super().__init__(None)
         self.get, self.value, self.fewest, self.has_failed = get, value, 0, False
 
     def store(self):
-        time.sleep(0.002)
+        time.sleep(self.pause)
         try:
             claim = self.get(1, evict=self.oldest)
             self.fewest = min(self.fewest, len(self))
@@ -95,11 +98,18 @@ def test_a_cache_goes_on_storing_while_a_device_is_away(configure):
     cluster.devices[0].kill()
     for _ in range(300):
         cache.store()
-    assert sum(not cache.store() for _ in range(500)) < 5
+    assert all(cache.store() for _ in range(100))
+    assert sum(not cache.store() for _ in range(400)) < 5
 
 
-@pytest.mark.parametrize("managed", [True, False])
-def test_takes_of_two_hosts_go_on_storing_on_two_devices(configure, managed):
+NOT_RESERVED = pytest.mark.xfail(reason="the other host can win a race for memory", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("managed", "stores", "most_failures"),
+    [(True, 1000, 19), (False, 1000, 19), pytest.param(True, 1500, 0, marks=NOT_RESERVED)],
+)
+def test_takes_of_two_hosts_go_on_storing_on_two_devices(configure, managed, stores, most_failures):
     cluster = start(configure, 2, "32GiB", 128 * BLOCK)
     caches = [Writing(cluster.connect(host).reserve().take, bytes(BLOCK)) for host in (0, 1)]
     if not managed:
@@ -107,11 +117,37 @@ def test_takes_of_two_hosts_go_on_storing_on_two_devices(configure, managed):
 
     def failed_once_settled(cache):
         cache.settle(200)
-        return sum(not cache.store() for _ in range(1000))
+        return sum(not cache.store() for _ in range(stores))
 
     with ThreadPoolExecutor() as threads:
-        # Nothing reserves memory, so the other host can win a race for it.
-        assert sum(threads.map(failed_once_settled, caches)) < 20
+        assert sum(threads.map(failed_once_settled, caches)) <= most_failures
+
+
+@pytest.mark.xfail(reason="a value can be larger than those that were evicted for it", raises=AssertionError)
+def test_values_that_vary_in_size_are_all_stored(configure):
+    cache, chance = Writing(start(configure, 1, "2GiB", 16 * BLOCK).connect(0).claim), random.Random(1)
+
+    def store():
+        cache.value = bytes(chance.choice([4096] * 30 + [BLOCK]))
+        return cache.store()
+
+    wait_until(lambda: not store(), timeout=60)
+    assert all(store() for _ in range(2000))
+
+
+@pytest.mark.xfail(reason="not traced", raises=AssertionError)
+def test_a_quota_keeps_no_quick_cache_on_one_of_three_devices(configure):
+    cluster = start(configure, 3, "32GiB", 128 * BLOCK)
+    cluster.tenure("quota", 0, 120 * BLOCK, "--timeout", "60s")
+    cluster.managers[0].stop()
+    neighbour, firm = cluster.connect(1), []
+    with pytest.raises(tenure.Unavailable):
+        while True:
+            firm.append(neighbour.claim(1))
+            firm[-1].write(0, bytes(BLOCK))
+    cache = Writing(cluster.connect(0).claim, bytes(BLOCK))
+    cache.pause = 0
+    assert sum(not cache.store() for _ in range(1000)) < 100
 
 
 def test_a_cache_goes_on_storing_beside_a_host_whose_blocks_are_hardly_written(configure):

@@ -171,7 +171,7 @@ def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_
     cluster.tenure("device", "drain", staying.blocks[0] // 1024, "--wait", "0s", check=False)
     worker = cluster.connect(0)
     cache = Evicting(worker, [worker.claim(4, wait=True) for _ in range(70)])
-    end = time.monotonic() + 4
+    end = time.monotonic() + 60
     while time.monotonic() < end:
         sibling.put(4)
         cache.put(4)

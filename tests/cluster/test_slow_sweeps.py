@@ -60,7 +60,7 @@ def test_an_extent_that_fits_the_quota_is_added_over_a_slow_link(configure, monk
         monkeypatch.setattr(
             wiretap.Link, "_forward", lambda link, frame: (forward if link in daemons else late)(link, frame)
         )
-        assert tenure.Fabric(cluster.dir).add(0, "weights", 200, timeout=60)
+        assert tenure.Fabric(cluster.dir).add(0, "weights", 200)
     finally:
         for tap in taps:
             tap.close()
