@@ -69,3 +69,16 @@ One run of CI failed three tests that had passed before. Each suite then ran thr
 - **A short history failed,** and its report was lost. It passed about 170 reruns. CI now ends with each failure's own lines.
 - The reruns found a test that copied a manager's folder while it renamed a draft, which is mended. Two tests of the benchmark each failed once in six sanitizer runs, and are as they were:
   one missed a fence that another followed within 1.6 s, and one did not fill its pool in a phase of 1 s.
+
+## The long runs of 0.4.0
+
+All ran on 8 cores of a machine that was crowded, so none is a measure of speed.
+
+| Check | Commit | Result |
+|---|---|---|
+| The long model | `8aa3084` | All 17 cases passed |
+| The long fault tests and upgrades, but for `workloads/faults` | `8aa3084` | All 43 passed |
+| The long history over shared memory | `8aa3084` | 13 of 16 passed. All three broke only `metrics-count-calls`: one by [a refusal that was not counted](bugs/refusal-of-a-waiting-insert-is-not-counted.md), two by [a shared scrape](bugs/the-history-check-blamed-a-shared-scrape.md) |
+| The simulation, stopped short of 200,000 seeds | `8aa3084` | Two failed, by [a fault of the check](bugs/the-simulation-judged-a-refusal-by-a-later-step.md) |
+| `soak.toml`, at 20,000 operations/s | `ea0bd0a` | 424 fences and 111 million records, with no violation, leak or healthy host fenced |
+| `soak-full.toml`, at 8,000 inserts/s, on the same cores | `ea0bd0a` | 423 fences and 95 million records, with none either. Of 14 million takes, 13,253 went unanswered |

@@ -132,3 +132,33 @@ encrypted transfers, `worker_speed.py`, the cache, or any other workload.
 Nothing was refused with room, or unanswered. The sweep after takes was 3 ms slower in every run, and no large write was quicker than 0.3.0's slowest. The median of `claim(evict=)` at 89% rose from 1.4 to 2.1 ms, with ranges that overlap.
 Three runs cannot tell the rest from noise. An earlier comparison, of `fb069e6`, gave `rack` 407, 405 and 522 µs against 462, 406 and 401.
 Python's calls, which now allocate once more, and the cache were not timed.
+
+## With the last fixes
+
+`ce9eb04` was timed in the same way against `2ab18c9`, with `python/bench/cache_speed.py` in place of the data path. The cores waited for other guests 0.2 to 0.6% of the time, and both commits were slower than before.
+
+| Load | Figure | `ce9eb04` | `2ab18c9` |
+|---|---|---|---|
+| `take(evict=)`, p99 µs | 89% full | 539, 682, 287 | 472, 308, 391 |
+| | Filling | 237, 478, 223 | 242, 239, 234 |
+| | Full | 232, 220, 215 | 287, 254, 220 |
+| | 12 hosts lose power | 241, 229, 248 | 303, 290, 230 |
+| | A device stalls | 288, 210, 318 | 321, 327, 257 |
+| | From fence to free, ms | 17.2, 21.3, 23.2 | 16.4, 21.0, 19.2 |
+| `claim(evict=)`, p99 µs | 89% full | 2,930, 1,715, 3,001 | 2,451, 1,632, 2,371 |
+| | Filling | 1,694, 1,180, 1,500 | 1,796, 1,518, 1,757 |
+| | Full | 2,044, 1,425, 1,555 | 1,388, 1,472, 1,593 |
+| | 12 hosts lose power | 1,414, 878, 1,294 | 1,212, 922, 1,210 |
+| | A device stalls | 1,682, 1,083, 1,124 | 1,326, 1,016, 1,421 |
+| `rack` | Claim p99, µs | 453, 381, 513 | 434, 408, 496 |
+| The cache, 64 B gets a second | One process, thousands | 170, 170, 148 | 101, 100, 91 |
+| | Eight | 524, 551, 801 | 621, 591, 510 |
+| The cache, % of a claim's own speed | Set of 643 KiB | 87, 89, 85 | 75, 75, 70 |
+| | Its get | 101, 98, 99 | 87, 82, 86 |
+| | Set of 3.12 MiB | 97, 91, 99 | 76, 79, 76 |
+| | Its get | 102, 99, 98 | 89, 84, 88 |
+| | Set of 32 MiB | 95, 97, 98 | 84, 85, 80 |
+| | Its get | 100, 101, 100 | 92, 78, 84 |
+
+Nothing was refused with room, or unanswered. The cache's large sets and gets lose 12 to 22 points, which is what [the digest](../bugs/cache-gets-other-bytes-after-a-restore.md) should cost. One process makes 40% fewer small gets; which fixes cost that was not traced.
+The median p99 of takes in the full pool rose from 220 to 254 µs, with ranges that touch. No load here has a memory budget that binds, so evicting for memory was not timed.
