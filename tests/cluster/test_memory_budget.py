@@ -165,3 +165,32 @@ def test_a_cache_goes_on_storing_beside_a_host_whose_blocks_are_hardly_written(c
 
     wait_until(lambda: all(answered_and_stored() for _ in range(400)), timeout=60)
     assert len(held) > 1500
+
+
+def test_a_slow_cache_that_comes_late_gets_its_share_of_the_memory(configure):
+    cluster = start(configure, 1, "32GiB", 2 * BUDGET)
+    first, late = (Writing(cluster.connect(host).claim) for host in (0, 1))
+    first.settle()
+
+    def has_its_share():
+        for _ in range(10):
+            first.store()
+        late.store()
+        return len(late) > BACKED * 3 // 4
+
+    wait_until(has_its_share, timeout=40)
+
+
+@pytest.mark.xfail(reason="it takes each of its blocks to be full", raises=AssertionError)
+def test_small_values_fill_the_memory_that_another_host_leaves(configure):
+    cluster = start(configure, 1, "32GiB", 128 * BLOCK)
+    cluster.managers[0].stop()
+    firm, last = cluster.connect(1).claim_many([125, 3])
+    firm.write(0, bytes(firm.size))
+    last.write(0, bytes(last.size))
+    cache = Writing(cluster.connect(0).claim, bytes(4096))
+    wait_until(lambda: not cache.store())
+    last.release()
+    for _ in range(1000):
+        cache.store()
+    assert len(cache) > 500, "over 1,500 fit"

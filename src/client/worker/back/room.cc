@@ -16,6 +16,9 @@ constexpr Duration kPause = 250ms;  // a timer that is later than this shows one
 constexpr BlockCount kSmallReserve = 256;
 constexpr uint64_t kMostUnwrittenClaims = 16;  // in a row, of a worker that is taken to write them
 constexpr BlockCount kReserveOfMemory = 50;    // the part of the blocks that memory can back
+// After a failed write it goes by its own readings: for longer if it had gone by its share.
+constexpr Duration kShareSettles = 1s;
+constexpr Duration kShareMisled = 60s;
 constexpr Duration kFreeCountLasts = 5ms;
 // Divisors of a device's size. journal/water-level.md has the figures.
 constexpr BlockCount kMargin = 200;
@@ -125,12 +128,19 @@ std::optional<size_t> Room::borrow(const Need& need, DeviceSet tried) {
 // No reading shows the blocks that other workers' reserves are about to write. It takes those to be like its
 // own.
 int64_t Room::backed(size_t device, BlockCount each) const {
-  if ((kind_ & kEvicts) == 0 || router_.tenancy(device)->session.out_of_memory_at() == Instant::min())
-    return kNoLimit;
+  const Instant failed_at = router_.tenancy(device)->session.out_of_memory_at();
+  if ((kind_ & kEvicts) == 0 || failed_at == Instant::min()) return kNoLimit;
+  if (failed_at <= looked_at_ && trusts_share()) return kNoLimit;
   // Blocks that nobody writes need no memory.
   if (asked_since_store_ > kMostUnwrittenClaims && stores() == stores_) return kNoLimit;
   const BlockCount in_reserves = (kind_ & kReserves) != 0 ? router_.held() / kReserveOfMemory : 0;
   return survey_.memory_left(device, each + in_reserves).value_or(kNoLimit);
+}
+
+// A reading takes its blocks to be full, so by that it would not grow into the room that is made for it.
+bool Room::trusts_share() const {
+  return share().value_or(0) > held() && figures_->cause == Figures::Cause::kMemory &&
+         router_.prompt() == router_.serving() && runtime_.now() > doubts_share_until_;
 }
 
 int64_t Room::most_backed(BlockCount each) const {
@@ -335,6 +345,8 @@ WorkerRecord Room::next_record() {
   for (const size_t device : members(router_.live())) {
     if (router_.tenancy(device)->session.out_of_memory_at() <= looked_at_) continue;
     demand_.stand(1, kInPlace, device);
+    const Duration doubt = met_budget_ && trusts_share() ? kShareMisled : kShareSettles;
+    doubts_share_until_ = std::max(doubts_share_until_, runtime_.now() + doubt);
     met_budget_ = true;
   }
   looked_at_ = runtime_.now();

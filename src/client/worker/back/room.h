@@ -117,6 +117,7 @@ class Room {
   Task<> look_on(size_t device, std::optional<WorkerRecord> record);
   bool is_overdue() const;
   void review_debt();
+  bool trusts_share() const;
   uint64_t stores() const;
   void count_unwritten();
 
@@ -137,6 +138,7 @@ class Room {
   bool met_budget_ = false;  // a write of its has, ever
   uint64_t stores_ = 0;      // by its last claim since then
   uint64_t asked_since_store_ = 0;
+  Instant doubts_share_until_ = Instant::min();
 
   size_t recounts_ = 0;
   bool lacked_a_run_ = false;  // the last refusal did
