@@ -86,6 +86,17 @@ def copy_live(source, target, *left_out):
     shutil.copytree(source, target, ignore=ignored, dirs_exist_ok=True)
 
 
+def remove_live(folder):
+    """Removes a folder in which daemons make their files again as they go."""
+
+    def is_removed():
+        with contextlib.suppress(OSError):
+            shutil.rmtree(folder)
+            return True
+
+    wait_until(is_removed)
+
+
 def is_running(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"

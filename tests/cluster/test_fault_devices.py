@@ -23,7 +23,7 @@ from faults import (
     settles_at,
     small_disk,
 )
-from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
+from harness import BLOCK, TENURE, copy_live, native_env, remove_live, run, wait_until
 from hints import GARBAGE, homes_offset
 
 # Each write is acknowledged before the next begins, so whatever is read back must be the last, whole.
@@ -126,7 +126,7 @@ def test_a_lost_disk_alone_fences_nobody(daemons, when):
     load = Load(daemons, 0, 1)
     device = daemons.devices[0]
     if when == "running":
-        shutil.rmtree(device.disk)
+        remove_live(device.disk)
         load.goes_on()
     with dead(device):
         device.wipe_disk()

@@ -2,13 +2,12 @@
 
 import contextlib
 import json
-import shutil
 
 import pytest
 
 import tenure
 from faults import small_disk
-from harness import BLOCK, TENURE, copy_live, is_running, run, wait_until
+from harness import BLOCK, TENURE, copy_live, is_running, remove_live, run, wait_until
 from monitoring import address, get, wait_ready
 
 
@@ -143,7 +142,7 @@ def test_daemons_make_their_sockets_and_folders_again(configure):
     claim = cluster.connect(0).claim(blocks=1)
     cluster.tenure("ban", 1)
     for path in [*cluster.runtime.glob("*.sock"), cluster.agents[1].memory, cluster.managers[0].disk]:
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        remove_live(path) if path.is_dir() else path.unlink()
     assert cluster.connect(0, timeout=30).claim(blocks=1, timeout=30).release()
     wait_until((cluster.managers[0].disk / "policy.json").exists)
     wait_until((cluster.agents[1].memory / "state.json").exists)
@@ -156,7 +155,7 @@ def test_after_a_logout_empties_dev_shm_claims_go_on_and_the_risk_is_named(confi
     worker = cluster.connect(0)
     claim = worker.claim(blocks=1)
     claim.write(0, b"kept")
-    shutil.rmtree(cluster.runtime)
+    remove_live(cluster.runtime)
     not_ready(cluster, "device", "was removed")
     not_ready(cluster, "host", "was removed")
     has_problems(cluster, ("not-ready", "Device 0"), ("not-ready", "Host host-0"))
@@ -174,7 +173,7 @@ def test_down_stops_a_cluster_whose_runtime_folder_was_removed(configure, tmp_pa
     copy_live(cluster.dir, tmp_path / "copy", "device-0")
     if not supervised:
         run("kill", "-KILL", pids[0])
-    shutil.rmtree(cluster.runtime)
+    remove_live(cluster.runtime)
     run(TENURE, "down", "--dir", tmp_path / "copy")
     assert all(map(is_running, pids[1:]))
     assert cluster.json("down")["was_running"]

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TENURE, is_running, native_env, run, wait_until
+from harness import TENURE, is_running, native_env, remove_live, run, wait_until
 from remote import pause
 from supervised import copy_without_log, pids, supervisor_of
 
@@ -102,7 +102,7 @@ def test_up_takes_over_from_a_killed_supervisor_and_keeps_the_claims(cluster):
     assert claim.read(0, 4) == b"kept"
 
 
-@pytest.mark.parametrize("mishap", [shutil.rmtree, lambda folder: (folder / "cluster.toml").write_text("?")])
+@pytest.mark.parametrize("mishap", [remove_live, lambda folder: (folder / "cluster.toml").write_text("?")])
 def test_down_needs_no_configuration(configure, mishap):
     cluster = configure().up()
     processes = pids(cluster)

@@ -14,7 +14,7 @@ import pytest
 import tenure
 from faults import paused
 from fixtures import run_with_own_mounts
-from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until, watch
+from harness import TENURE, is_kept, is_running, kept_claim, native_env, remove_live, run, wait_until, watch
 from monitoring import address, get
 from supervised import copy_without_log, end_supervisor, pids
 
@@ -445,7 +445,7 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
     claims = [kept_claim(cluster.connect(0))] + ([kept_claim(other.connect(0))] if other_runs else [])
     old, path, cluster.dir = pids(cluster), cluster.dir, tmp_path / "elsewhere"
     copy_without_log(path, cluster.dir)  # what `mv` does
-    wait_until(lambda: shutil.rmtree(path, ignore_errors=True) or not path.exists())
+    remove_live(path)
     other.dir = other.dir.rename(path)
     wait_until(lambda: not any(map(is_running, old)))
     with tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60) as worker:
