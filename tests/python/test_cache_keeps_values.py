@@ -359,3 +359,20 @@ def test_a_cache_at_its_quota_goes_on_storing_while_its_devices_are_drained_in_t
                 stored.append(cache.set(str(len(stored)), value))
         cluster.tenure("device", "undrain", device)
     assert all(stored)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="not traced", raises=AssertionError)
+def test_two_hosts_caches_divide_the_memory(configure, open_cache):
+    cluster = configure(size="32GiB")
+    cluster.set_config("device", 0, memory_budget="128MiB")
+    cluster.start()
+    first, late = (open_cache(cluster, head) for head in (0, 1))
+    value = bytes(256 << 10)
+    for key in range(600):
+        first.set(f"early-{key}", value)
+    for key in range(2500):
+        first.set(str(key), value)
+        late.set(str(key), value)
+        time.sleep(0.002)
+    assert sum(late.exists_many([str(key) for key in range(2500)])) > 200, "its share is 256"
