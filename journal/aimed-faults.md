@@ -1,7 +1,7 @@
 # Aiming faults at single requests
 
 A fence and a sweep take milliseconds, so a random kill seldom lands inside one, and a test cannot tell whether it
-did. `tests/cluster/wiretap.py` therefore reads the frames, and stops a chosen request unsent, half sent or
+did. `tests/harness/wiretap.py` therefore reads the frames, and stops a chosen request unsent, half sent or
 unanswered. Random kills run beside it, since a proxy cannot sit on shared memory.
 
 We expected the aimed faults to find the bugs. They found none on their first run. These did:

@@ -1,6 +1,6 @@
 # What the cache does about silence, damage and values that cannot fit
 
-Each of these lost a warm cache while the bytes in the pool were intact. `tests/python/test_cache_upkeep.py` has the cases.
+Each of these lost a warm cache while the bytes in the pool were intact. `tests/cache/test_cache_upkeep.py` has the cases.
 
 ## A silent device
 

@@ -2,7 +2,7 @@
 
 **Problem.** Version 0.2.0 trusted every machine's files. Small cases on loopback, each machine with a folder of its own, showed what that cost. Another pool's `policy.json` fenced live hosts.
 A manager's own older disk lifted a ban. Managers with an earlier `cluster.toml` left a device unwatched, with `health` clean. Three drains at once lost one, though each command exited with 0.
-None of this is on a claim's path, so each mend is the simplest that refuses what disagrees or names it. `tests/cluster/test_drift.py` has the cases, which failed on 0.2.0.
+None of this is on a claim's path, so each mend is the simplest that refuses what disagrees or names it. `tests/device/test_drift.py` has the cases, which failed on 0.2.0.
 
 ## A name for the pool
 

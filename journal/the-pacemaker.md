@@ -13,4 +13,4 @@ Two other designs were considered.
 The pacemaker shares only a list of credentials with the loop, and has no connection while the loop turns. It costs one thread, which wakes four times a second.
 
 An agent whose loop is stuck for good now keeps its host's claims, and cleans up no dead worker. So after 5 s the pacemaker sends a notice, and `health` names the host.
-`test_healthy_hosts.py` hangs a save to show both.
+`test_agent_restarts.py` hangs a save to show both.

@@ -6,7 +6,7 @@
 neither bound nor reserved gives the others a small chance to draw it. About twenty tests have such a gap. So does every pool from `tenure init`, and each device from `device add`
 with no `up` running.
 
-**Fix.** The harness lists a test's ports in a reservation of its own, which lasts until the test ends (`tests/cluster/ports.py`). No assertion, limit or product code changed.
+**Fix.** The harness lists a test's ports in a reservation of its own, which lasts until the test ends (`tests/harness/ports.py`). No assertion, limit or product code changed.
 A gap of milliseconds remains between the end of `init` or `add` and that list. **Cost:** none.
 
 **Shown by** hand, in a private `/dev/shm` with all but a dozen ports reserved: after a `down`, a second cluster drew two of the first's ports in both tries without the list,

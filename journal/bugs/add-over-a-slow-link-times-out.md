@@ -6,4 +6,4 @@
 - **Fix.** The add leaves its want on the device, and every round plans with it, whoever runs that. The want names a total, so the extent itself ends it.
   Once one device has refused for its part, the add passes over those whose parts are too small too. After a try of over a second it moves the parts only once, so under a manager of 0.3.0 it is refused as `quota`.
 - **Cost.** 16 words of the device's header. The want of an add that gave up keeps its room on that device for 10 s, unless a worker needs it.
-- **Test.** `test_an_extent_that_fits_the_quota_is_added_over_a_slow_link` in `tests/cluster/test_slow_sweeps.py`. It now has a timeout of 60 s, and without the fix it is refused.
+- **Test.** `test_an_extent_that_fits_the_quota_is_added_over_a_slow_link` in `tests/faults/test_slow_sweeps.py`. It now has a timeout of 60 s, and without the fix it is refused.

@@ -5,4 +5,4 @@
 - **Cause.** Erasing needed the whole index mapped, which takes 1.4 GiB.
 - **Fix.** Such a process maps only the buckets and the entries in use for each erase. If even that fails, it retires the index with a plain write. Refusing to open would have stopped programs that ran before, and would not have covered a forked child.
 - **Cost.** A mapping for each erase in such a process. With under 32 MiB to spare, it costs the host its values.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_user_that_cannot_map_the_whole_index_leaves_no_earlier_value`.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_user_that_cannot_map_the_whole_index_leaves_no_earlier_value`.

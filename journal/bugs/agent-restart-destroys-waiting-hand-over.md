@@ -12,7 +12,7 @@ and then leaves, as a cache's keeper does. Always asking for 60 s would keep an 
 
 **Cost.** A host that shuts down while blocks are on offer to it keeps all its blocks for up to 60 s, or until those offers end.
 
-**Tests.** `AgentTest.OffersWaitForAStoppedAgent*`, and `hand_over_waits` in `test_healthy_hosts.py`.
+**Tests.** `AgentTest.OffersWaitForAStoppedAgent*`, and `hand_over_waits` in `test_agent_restarts.py`.
 
 **Changed check.** The long history's `shutdown-frees-blocks` still demanded 10 s of a host to which offers kept coming, and so failed. It now counts from the last offer, for at most 60 s. The scenario has two shutdowns:
 one that outlasts those 60 s, and one behind a quota that keeps offers away, which is judged as before.

@@ -10,4 +10,4 @@
   silent host with offers, but gives to a dead host would then be confirmed for 60 s, where they are refused after 3. Waiting only with no workers left the three cases.
 - **Cost.** Beside a dead device, an agent takes 60 s to stop, or 2 s and a second signal, where it took 1 s. It serves meanwhile. `tenure down` kills it after 5 s.
 - **Changed checks.** `keeps_its_grace` in `test_agent.py`, and one fault of the history's `recoveries`, need the agent gone before the device is back. They now send the second signal, and judge as before.
-- **Tests.** `StoppingAgent.*`, `AgentTest.WaitsForADeviceThatIsAwayIfItHasNoWorker` and `ItsWaitForADeadDevice`, and `its_device_was_away` and `a_second_signal` in `test_healthy_hosts.py`.
+- **Tests.** `StoppingAgent.*`, `AgentTest.WaitsForADeviceThatIsAwayIfItHasNoWorker` and `ItsWaitForADeadDevice`, and `its_device_was_away` and `a_second_signal` in `test_agent_restarts.py`.

@@ -5,4 +5,4 @@
 - **Cause.** `up` locked the folder itself, and whoever can open a file can lock it.
 - **Fix.** It locks a file of mode 0600 in the folder.
 - **Cost.** One more file there.
-- **Test.** `tests/cluster/test_up.py`, `test_a_reader_that_locks_the_folder_does_not_keep_up_from_starting`.
+- **Test.** `tests/commands/test_up.py`, `test_a_reader_that_locks_the_folder_does_not_keep_up_from_starting`.

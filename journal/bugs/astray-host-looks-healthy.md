@@ -5,4 +5,4 @@
 - **Cause.** It came with [the fix that keeps those beats](older-toml-at-agent-restart-loses-claims.md). The agent's notice went to the wrong address, and nothing swept.
 - **Fix.** Notices go where each device answers. The beats end with the last worker, so a fence frees the blocks.
 - **Cost.** While other workers live, a dead one's blocks wait until the file is mended.
-- **Test.** `tests/cluster/test_healthy_hosts.py`: `a_host_with_a_wrong_address`.
+- **Test.** `tests/agent/test_agent_restarts.py`: `a_host_with_a_wrong_address`.

@@ -5,4 +5,4 @@
 - **Cause.** It kept the key that it began with.
 - **Fix.** After a failed call it takes the folder's present key and addresses, as `Fabric` does.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_an_audit_follows_across_a_rotation`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_an_audit_follows_across_a_rotation`.

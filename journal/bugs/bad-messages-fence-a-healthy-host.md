@@ -9,4 +9,4 @@ Found by a model that tested the guards and bad input.
 **Fix.** The message is parsed plainly and its depth checked afterwards, both in linear time. One that is too deep is refused, where its deep parts were dropped.
 [The pacemaker](../the-pacemaker.md) covers whatever else a peer may find. It costs nothing.
 
-**Test.** `long_list_of_objects` in `test_healthy_hosts.py`.
+**Test.** `long_list_of_objects` in `test_agent_restarts.py`.

@@ -5,4 +5,4 @@
 - **Cause.** `tenure ban` [swept only if no manager had answered](banned-hosts-agent-never-sweeps.md).
 - **Fix.** It also sweeps when the ban is complete.
 - **Cost.** The command lasts until the blocks are free.
-- **Test.** `dies_before_it_has_swept` in `test_healthy_hosts.py`.
+- **Test.** `dies_before_it_has_swept` in `test_agent_restarts.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Only a live incarnation may sweep, and a banned host has none.
 - **Fix.** `tenure ban` sweeps if no manager has answered it.
 - **Cost.** Such a command takes a little longer to exit with 1.
-- **Test.** `tests/cluster/test_healthy_hosts.py`: `a_ban_with_no_manager`.
+- **Test.** `tests/agent/test_agent_restarts.py`: `a_ban_with_no_manager`.

@@ -5,4 +5,4 @@
 - **Cause.** Near its limit the keeper has no reserve, so it made 128 claims one after another. Its user gave up first, and the blocks were freed again.
 - **Fix.** The keeper answers with what it has after a quarter of the user's timeout, or 0.25 s. It claims the blocks of one large value together, in batches that double while they are granted.
 - **Cost.** None measured.
-- **Test.** `tests/python/test_cache_keeps_values.py`, `test_a_large_value_costs_no_round_trip_for_each_block` and the next.
+- **Test.** `tests/cache/test_cache_keeps_values.py`, `test_a_large_value_costs_no_round_trip_for_each_block` and the next.

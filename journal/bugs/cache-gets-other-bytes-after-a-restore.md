@@ -20,4 +20,4 @@ A set whose buffer changes during the call stores a value that misses.
 **Left.** A value that a library of 0.3.0 set, or reads, is not checked. Nor is a permit that a program passes around itself: if its writer is gone, a restore has no witness, and no party can tell that history from one in which the store was never made.
 A fix would put a second machine, or the agent, in every store. `test_a_holder_reads_no_bytes_from_before_a_dead_siblings_store` is expected to fail.
 
-**Test.** `tests/python/test_cache_restores.py` fails without the fix. `digest_test.cc` shows that a late writer cannot spoil another value's digest.
+**Test.** `tests/cache/test_cache_restores.py` fails without the fix. `digest_test.cc` shows that a late writer cannot spoil another value's digest.

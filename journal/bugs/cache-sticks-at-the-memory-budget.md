@@ -10,4 +10,4 @@
 - **Cost.** A cache at the budget is about 4% smaller. A worker's record has a new flag.
 - **Wrong guess.** That the capacity could be reckoned from the workers' records alone. They are older than the device's count of bytes, so a cache swung between 165 and 200 claims.
 - **What remains.** Memory is [shared in blocks](memory-is-shared-by-block-counts.md). Where a share does not help, the worker [evicts by itself](only-shares-made-room-in-memory.md).
-- **Tests.** `AtTheBudget` in `src/daemons/manager/water_level_test.cc`, and `test_a_cache_that_drops_failed_writes_goes_on_storing` in `tests/cluster/test_memory_budget.py`. Each rule of the fix was taken out in turn, and each time one of the former failed. On one device the latter passed between two bursts of failures, so it now also counts the next 1,000 stores, of which 0.3.0 fails over half.
+- **Tests.** `AtTheBudget` in `src/daemons/manager/water_level_test.cc`, and `test_a_cache_that_drops_failed_writes_goes_on_storing` in `tests/device/test_memory_budget.py`. Each rule of the fix was taken out in turn, and each time one of the former failed. On one device the latter passed between two bursts of failures, so it now also counts the next 1,000 stores, of which 0.3.0 fails over half.

@@ -5,4 +5,4 @@
 - **Cause.** The library freed the rest as soon as it had won the extent.
 - **Fix.** The rest stays with the [provisional claim](cancelled-accept-then-close-loses-the-give.md) until the program has it.
 - **Cost.** The rest is held for as long as the event loop is busy.
-- **Test.** `tests/cluster/test_hand_over_ends.py`: `test_a_cancelled_accept_of_part_of_an_extent_puts_back_the_whole`.
+- **Test.** `tests/extents/test_hand_over_ends.py`: `test_a_cancelled_accept_of_part_of_an_extent_puts_back_the_whole`.

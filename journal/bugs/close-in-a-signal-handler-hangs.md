@@ -5,4 +5,4 @@
 - **Cause.** `HostAccess::greet` holds `greeting_` while it runs Python's handlers, and `leave()` locks it again.
 - **Fix.** That lock is gone. A hello is sent without waiting, and the link counts the replies that are due. An open waits for them with no lock held, and a close does not wait: it had blocked for 1 s on a paused keeper. A handler that opened a cache during the process's first open hung too, in `call_once`.
 - **Cost.** One more hello for each connection to the keeper.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_signal_handler_can_open_and_close_caches_while_another_opens` and the next.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_signal_handler_can_open_and_close_caches_while_another_opens` and the next.

@@ -5,4 +5,4 @@
 - **Cause.** Nothing looked at the result of `fflush`.
 - **Fix.** `main` flushes and checks once, for every command.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_output_that_cannot_be_written_is_a_failure`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_output_that_cannot_be_written_is_a_failure`.

@@ -11,7 +11,7 @@ Found by a model that listed the promises, and set the pages against each other.
 The last could be mended by a manager that fences the slots of a silent host and spares its incarnation. That was not built. It is a new command and a new sweep, which the guard, the audit, the model and the history check would all have to learn,
 and it would take a living worker's claims by a path that none of them has judged. The fault delays blocks, and loses nothing.
 
-Both open cases have a test in `test_open_fences.py` that is expected to fail.
+Both open cases have a test in `test_stopped_agent.py` that is expected to fail.
 
 Two other pages only misdescribed the system. Promise 11 left out the operator's release by tag, which the page on extents has always had, and seemed to let a giver's death destroy a finished give.
 Promise 10 did not say that a restart is of a process, within the silence timeout if it is an agent that was killed.

@@ -5,4 +5,4 @@
 - **Cause.** It knew the folder only by its path. A manager saved its policy in the same way.
 - **Fix.** Both hold their folder open. If the path leads to another, they write there only if that has this pool's keys, as a restored copy does. Otherwise they say that they are not ready.
 - **Cost.** A device whose whole folder is gone no longer makes it again for its log.
-- **Tests.** In `tests/cluster/test_up_spares_claims.py`, those with `takes_its_folders_path` and `replaces_its_folder`.
+- **Tests.** In `tests/commands/test_up_endings.py`, those with `takes_its_folders_path` and `replaces_its_folder`.

@@ -5,4 +5,4 @@
 - **Cause.** Both asked only that some device had the change.
 - **Fix.** Both exit with 1 unless it is complete, the removed device aside. `remove` first needs another device that has the policy, and ends its own drain if it refuses.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_a_drain_that_no_manager_has_saved_is_a_failure` and the next.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_a_drain_that_no_manager_has_saved_is_a_failure` and the next.

@@ -14,4 +14,4 @@
   where the host was banned, and the spare has died. Nothing ran on the first machine, and nothing reached the host, so both have the same state and get the same messages in the two runs. In the first the host must be served,
   since a restart costs no claim and claims need no manager. So it is in the second. The ban could only have waited for the first machine, and then no pool could ban once a machine had died.
   The runbook has the step that avoids it, `tenure down` on that machine.
-- **Tests.** `tests/cluster/test_two_servers.py`: `a_ban_reaches_a_former_server`, which also shows that the other host keeps its claim, and `gets_a_ban_before`. `keeps_a_ban_with_no_manager` is expected to fail.
+- **Tests.** `tests/policy/test_two_servers.py`: `a_ban_reaches_a_former_server`, which also shows that the other host keeps its claim, and `gets_a_ban_before`. `keeps_a_ban_with_no_manager` is expected to fail.

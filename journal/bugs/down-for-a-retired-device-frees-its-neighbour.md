@@ -5,4 +5,4 @@
 - **Cause.** `down` knew only the whole folder, and its refusal advised the step that lost the data.
 - **Fix.** `down` frees removed devices' memory whatever else runs, and its refusal says what a later `down` would end. The runbook uses `down --device N`, which touches nothing else even if the neighbour is stopped.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_a_retired_device_gives_its_memory_back_alone`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_a_retired_device_gives_its_memory_back_alone`.

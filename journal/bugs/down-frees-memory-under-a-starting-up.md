@@ -5,4 +5,4 @@
 - **Cause.** Nothing kept an `up` from starting in between.
 - **Fix.** `down` holds the lock of `up` while it frees. Until it has that, it goes on stopping whatever starts.
 - **Cost.** An `up` during a `down` is refused.
-- **Test.** `test_down_frees_nothing_under_an_up_that_is_starting`, in `tests/cluster/test_up_spares_claims.py`.
+- **Test.** `test_down_frees_nothing_under_an_up_that_is_starting`, in `tests/commands/test_up_endings.py`.

@@ -5,4 +5,4 @@
 - **Cause.** `down` ends a keeper by removing its socket, and the keeper then removes its index. Removing a folder fails if a file goes between its listing and its removal.
 - **Fix.** It tries again while the folder changes under it.
 - **Cost.** None.
-- **Test.** `tests/python/test_cache.py`, `test_down_succeeds_while_a_keeper_removes_its_own_files`. Without the fix it fails in about three runs of four.
+- **Test.** `tests/cache/test_cache.py`, `test_down_succeeds_while_a_keeper_removes_its_own_files`. Without the fix it fails in about three runs of four.

@@ -5,4 +5,4 @@
 - **Cause.** The change of policy and each request were tried once, before the wait.
 - **Fix.** Both are tried again within the wait. A drain that another command has ended is not ordered again, and the order is repeated only once every device answers: a model that tested the first version saw it undo an `undrain` while it waited.
 - **Cost.** `device drain` waits out `--wait` for another device that is dead, as `host drain` does. With no manager each takes 5 s longer to fail.
-- **Tests.** In `tests/cluster/test_membership_checks.py`, `a_device_that_was_away_when_it_began` and `asks_again_a_holder`.
+- **Tests.** In `tests/commands/test_membership_checks.py`, `a_device_that_was_away_when_it_began` and `asks_again_a_holder`.

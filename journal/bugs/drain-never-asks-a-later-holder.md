@@ -5,4 +5,4 @@
 - **Cause.** The drain asked once, and only heads that owned blocks.
 - **Fix.** It asks each incarnation that owns or is offered blocks, whenever it first sees it.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_release_requests.py`: `a_drain_asks_a_host_that_gets_blocks`.
+- **Test.** `tests/extents/test_release_requests.py`: `a_drain_asks_a_host_that_gets_blocks`.

@@ -8,4 +8,4 @@
   A move then changes neither side, so the worker's guess is gone. A worker of 0.3.0 gets its part less its blocks there.
 - **Not enough.** With the managers' half alone, two runs of six still fell below 40 blocks. The one that was traced showed the second cause.
 - **Cost.** One more load from each device in each round, during such a drain. Under a manager of 0.3.0, a cache that moves gets its share back only with the next figures.
-- **Tests.** `test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device` in `tests/cluster/test_quota_moves.py`, and `BlocksThatDrainUseUpTheirHoldersPartOfAQuota` in `src/daemons/manager/water_level_test.cc`.
+- **Tests.** `test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device` in `tests/room/test_quota_moves.py`, and `BlocksThatDrainUseUpTheirHoldersPartOfAQuota` in `src/daemons/manager/water_level_test.cc`.

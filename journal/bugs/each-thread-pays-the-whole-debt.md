@@ -5,4 +5,4 @@
 - **Cause.** Each call learned the worker's whole debt, and then ended that many blocks of victims outside the lock, whatever other threads ended meanwhile.
 - **Fix.** The stock counts all victims' blocks. A call stops once the worker as a whole has ended what was lacking, and an insert then reckons again. A take still pays for its own blocks.
 - **Cost.** One counter, under a lock that each drop already takes. Asking again after each victim would have cost a run a new look at all of them each time.
-- **Test.** `tests/cluster/test_evicting.py`, `test_a_cache_pays_a_debt_once_however_many_threads_insert`.
+- **Test.** `tests/room/test_evicting.py`, `test_a_cache_pays_a_debt_once_however_many_threads_insert`.

@@ -5,4 +5,4 @@
 - **Cause.** Agents follow the file, and a device reads it only when it starts.
 - **Fix.** The device watches the file, and is not ready while that puts its memory or its ring socket elsewhere. `keys rotate` restarts no device that is not ready, which also spares one whose memory file was removed.
 - **Cost.** Workers still wait until the edit is undone or the device restarts.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_an_edit_that_a_device_cannot_follow_is_named_and_holds_up_a_rotation`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_an_edit_that_a_device_cannot_follow_is_named_and_holds_up_a_rotation`.

@@ -5,4 +5,4 @@
 - **Cause.** `devices_of` dropped removed devices.
 - **Fix.** They read its log if it is on this machine, and otherwise say that they leave it out.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_a_removed_devices_log_is_read_or_named`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_a_removed_devices_log_is_read_or_named`.

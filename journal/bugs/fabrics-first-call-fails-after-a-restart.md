@@ -5,4 +5,4 @@
 - **Cause.** A `Fabric`'s loop turns only inside calls, so the first request went out on the dead link.
 - **Fix.** Each call dials afresh.
 - **Cost.** A handshake for each call and device.
-- **Test.** `tests/cluster/test_release_requests.py`: `first_call_works_after`.
+- **Test.** `tests/extents/test_release_requests.py`: `first_call_works_after`.

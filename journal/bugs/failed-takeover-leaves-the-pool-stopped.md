@@ -5,4 +5,4 @@
 - **Cause.** Only the keys can be checked beforehand, and every failure ended all daemons.
 - **Fix.** After such a failure the devices and agents that have started stay. The managers stop, since they would fence a host whose agent is missing.
 - **Cost.** Those daemons run until the next `up` or `down`. If a device cannot start, no agent does, so no new worker can join.
-- **Test.** `test_workers_are_served_after_a_takeover_that_fails`, in `tests/cluster/test_up_spares_claims.py`.
+- **Test.** `test_workers_are_served_after_a_takeover_that_fails`, in `tests/commands/test_up_endings.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Its patience began only with the first answer.
 - **Fix.** It looks for the log for 60 s.
 - **Cost.** A follower takes 60 s to fail for a wrong key.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_a_follower_waits_for_a_devices_first_start`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_a_follower_waits_for_a_devices_first_start`.

@@ -5,4 +5,4 @@
 - **Cause.** `get` looked its value's size up with the GIL held, and so waited for the thread that was joining the host, which needed the GIL to check for signals.
 - **Fix.** The sizes are looked up without the GIL.
 - **Cost.** `get` and `get_many` release the GIL twice. `get_into` still does so once.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_forked_child_may_get_while_another_thread_joins`.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_forked_child_may_get_while_another_thread_joins`.

@@ -5,4 +5,4 @@
 - **Cause.** The child joins the host in its first call, with the time limits of an open.
 - **Fix.** Each step of that join waits one `timeout`. The background thread goes on with it.
 - **Cost.** An impatient child's first calls may miss.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_forked_childs_first_call_keeps_to_its_timeout`.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_forked_childs_first_call_keeps_to_its_timeout`.

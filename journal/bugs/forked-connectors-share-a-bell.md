@@ -5,4 +5,4 @@
 - **Cause.** They shared one eventfd. The child also inherited the parent's completions, vLLM's unfinished jobs, and locks that the parent's threads might hold.
 - **Fix.** At a fork each plug-in drops those, and the connector puts a new eventfd under the old number.
 - **Cost.** None.
-- **Test.** `tests/python/test_plugins.py`, `test_a_forked_childs_connector_leaves_the_parent_its_completions`.
+- **Test.** `tests/cache/test_plugins.py`, `test_a_forked_childs_connector_leaves_the_parent_its_completions`.

@@ -5,4 +5,4 @@
 - **Cause.** The store to that block was rejected, and the writer took that as it takes a timeout: it dropped its link to the keeper, and tried no further item.
 - **Fix.** If the keeper has withdrawn the reservation, the writer sets that item and the later ones again, three times at most with no progress. The later ones stay hidden until then, so that no value shows twice. That now also holds after a lack of memory. Making the keeper wait for the writer would have let a paused user hold back a block.
 - **Cost.** Up to 256 MiB of a batch is written twice.
-- **Test.** `tests/python/test_cache_keeps_values.py`, `test_a_batch_outlasts_the_giving_back_of_a_block_that_it_writes_to`.
+- **Test.** `tests/cache/test_cache_keeps_values.py`, `test_a_batch_outlasts_the_giving_back_of_a_block_that_it_writes_to`.

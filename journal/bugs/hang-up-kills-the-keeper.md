@@ -5,4 +5,4 @@
 - **Cause.** The keeper handled only SIGTERM and SIGINT.
 - **Fix.** A keeper on demand ignores it. Any other stops as for SIGTERM, unless it was started with SIGHUP ignored.
 - **Cost.** None.
-- **Test.** `tests/python/test_cache.py`, `test_a_hang_up_stops_only_a_service_and_costs_no_value`.
+- **Test.** `tests/cache/test_cache.py`, `test_a_hang_up_stops_only_a_service_and_costs_no_value`.

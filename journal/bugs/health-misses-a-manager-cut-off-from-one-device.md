@@ -5,4 +5,4 @@
 - **Cause.** A manager counted as well if any device heard it, and a device as watched if it heard any manager.
 - **Fix.** `health` names a running manager that some device does not hear.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_a_manager_with_a_wrong_address_for_one_device_is_named`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_a_manager_with_a_wrong_address_for_one_device_is_named`.

@@ -5,4 +5,4 @@
 - **Cause.** With no answer, the check found nothing wrong.
 - **Fix.** On separate machines both refuse unless a device that has the policy answers, or `--force` is given.
 - **Cost.** Adding to a pool that has never run needs `--force`.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_nothing_is_added_unforced_while_no_device_answers`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_nothing_is_added_unforced_while_no_device_answers`.

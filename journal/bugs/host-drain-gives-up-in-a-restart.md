@@ -5,4 +5,4 @@
 - **Cause.** The wait counted only the devices that answered.
 - **Fix.** It waits for all of them, and says so if one is missing.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_a_drain_waits_for_a_device_that_restarts`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_a_drain_waits_for_a_device_that_restarts`.

@@ -5,4 +5,4 @@
 - **Cause.** It revoked after one reading, with nothing to stop new claims.
 - **Fix.** It drains the host, looks again, and ends the drain if it refuses.
 - **Cost.** One more change of policy.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_host_remove_spares_a_claim_that_is_granted_while_it_looks`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_host_remove_spares_a_claim_that_is_granted_while_it_looks`.

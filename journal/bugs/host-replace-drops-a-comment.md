@@ -5,4 +5,4 @@
 - **Cause.** Each replaced the whole line.
 - **Fix.** One function sets a value, and keeps the rest of its line.
 - **Cost.** None.
-- **Test.** `test_replacing_a_host_keeps_the_comment_on_its_name` in `tests/cluster/test_membership_checks.py`.
+- **Test.** `test_replacing_a_host_keeps_the_comment_on_its_name` in `tests/commands/test_membership_checks.py`.

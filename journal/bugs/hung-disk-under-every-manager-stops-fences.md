@@ -5,4 +5,4 @@
 - **Cause.** A manager saved the policy on the thread that watches the beats.
 - **Fix.** It uses its file on a thread of its own, and `health` names a disk that has hung for 10 s.
 - **Cost.** A thread in each manager.
-- **Test.** `tests/cluster/test_fault_managers.py`, `every_managers_disk_hangs`.
+- **Test.** `tests/faults/test_fault_managers.py`, `every_managers_disk_hangs`.

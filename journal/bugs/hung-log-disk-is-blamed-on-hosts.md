@@ -5,4 +5,4 @@
 - **Cause.** See [the hung disk](hung-log-disk-looks-healthy.md).
 - **Fix.** The same. While a device is not ready, the advice for a silent host is to see to the device first.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_a_device_whose_disk_hangs_is_named_and_no_host_is_blamed`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_a_device_whose_disk_hangs_is_named_and_no_host_is_blamed`.

@@ -5,4 +5,4 @@
 - **Cause.** The 30 s for a device that is silent while others answer counted from the signal. The next keeper counted them from its start.
 - **Fix.** Both count them from the first answer.
 - **Cost.** A restart in an outage can take 90 s, so the unit waits 2 minutes for a stop.
-- **Test.** `tests/python/test_cache_keeps_values.py`, `test_after_a_long_outage_of_all_devices_a_keeper_waits_for_the_slower`.
+- **Test.** `tests/cache/test_cache_keeps_values.py`, `test_after_a_long_outage_of_all_devices_a_keeper_waits_for_the_slower`.

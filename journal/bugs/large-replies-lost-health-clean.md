@@ -5,4 +5,4 @@
 - **Cause.** The probe was large, and its reply was small.
 - **Fix.** The device refuses a probe at the length that it came with.
 - **Cost.** 16 KiB more for each probe.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_a_path_that_loses_only_large_replies_is_named`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_a_path_that_loses_only_large_replies_is_named`.

@@ -6,4 +6,4 @@
 - **Fix.** Before a value that is larger than the cache evicts, the keeper reads the devices anew. If memory may be short, it first lets 50 ms pass since its own last claim or release, because a device renews its figure every 10 ms. The count of released blocks is gone.
 - **Cost.** Such a set takes one or two more round trips. Where memory is short, it can hold up the keeper for 50 ms.
 - **What remains.** Another host can still take the memory between that reading and the store.
-- **Test.** `tests/python/test_cache_keeps_values.py`, `test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes`.
+- **Test.** `tests/cache/test_cache_keeps_values.py`, `test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes`.

@@ -5,4 +5,4 @@
 - **Cause.** A worker's record holds one claim, and the largest stood for a second, so the managers never heard of the smaller.
 - **Fix.** A want for the quota is kept apart, and goes first in the record for 250 ms.
 - **Cost.** A larger waiting claim is hidden for that long.
-- **Test.** `tests/cluster/test_quota_moves.py`, `test_a_larger_claim_that_is_refused_hides_no_smaller_one`.
+- **Test.** `tests/room/test_quota_moves.py`, `test_a_larger_claim_that_is_refused_hides_no_smaller_one`.

@@ -5,4 +5,4 @@
 - **Cause.** The device dropped the old root whoever still used it. No answer of the command can cover the time until the operator acts.
 - **Fix.** [The device keeps the old root](../rotation-asks-the-devices.md) while a live host may use it.
 - **Cost.** One more restart of the device in that case. The memory file holds the old root key until the rotation ends there.
-- **Test.** `tests/cluster/test_rotation.py`, `test_a_host_that_returns_just_before_the_last_restart_keeps_its_claims`.
+- **Test.** `tests/commands/test_rotation.py`, `test_a_host_that_returns_just_before_the_last_restart_keeps_its_claims`.

@@ -9,4 +9,4 @@
   The device now remembers the key with which an incarnation began, and fences it when its agent shows a later one. So the agent attaches afresh, and the late order spares its new claims.
   Memory from 0.3.0 does not say which key that was, so the first that is shown counts. Taking it for revoked would fence healthy hosts in an upgrade.
   At first the device did not note whose key it was. A model that tested this went back to 0.3.0, replaced a host and upgraded again, and the new machine was fenced.
-- **Tests.** `Settling.ARevocationThatReachesADeviceLateFencesOnlyTheOldKey`, and `reaches_a_device_late` in `tests/cluster/test_rotation.py`, and `a_second_upgrade` in `test_upgrade.py`.
+- **Tests.** `Settling.ARevocationThatReachesADeviceLateFencesOnlyTheOldKey`, and `reaches_a_device_late` in `tests/commands/test_rotation.py`, and `a_second_upgrade` in `test_upgrade.py`.

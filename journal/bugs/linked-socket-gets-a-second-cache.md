@@ -5,4 +5,4 @@
 - **Cause.** The keeper's files were named by how the socket's path was spelled.
 - **Fix.** Users and the keeper resolve the path. A hard link, or a socket that is mounted alone, cannot be traced to its folder, and is refused. Having the agent admit one keeper was considered. It would not do: the second user's failed set would still leave the earlier value, and a container's keeper could lock the host's out.
 - **Cost.** A container must mount the socket's folder.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_symbolic_link_to_the_socket_leads_to_the_same_cache` and the next. No test mounts a socket.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_symbolic_link_to_the_socket_leads_to_the_same_cache` and the next. No test mounts a socket.

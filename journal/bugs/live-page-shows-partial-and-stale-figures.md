@@ -1,6 +1,6 @@
 # The live page blamed a healthy manager, and showed partial or stale figures as live
 
-Found by a model that tested the live page in Chromium. `tests/cluster/test_page_truth.py` shows each, most of them in that browser.
+Found by a model that tested the live page in Chromium. `tests/monitor/test_page_staleness.py` shows each, most of them in that browser.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -5,4 +5,4 @@
 - **Cause.** New memory counts incarnations and epochs from 1 again, and names were kept by those numbers.
 - **Fix.** No name holds across new memory.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_no_workers_name_outlives_the_devices_memory`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_no_workers_name_outlives_the_devices_memory`.

@@ -5,4 +5,4 @@
 - **Cause.** Each keeper waited 30 s, whether or not that kept anything else from being served.
 - **Fix.** While all of the cache's devices are silent, each waits 60 s, which is as long as the offers stand. If some answer, the limit stays, so that their values are served again. Serving those at once and adopting the others' blocks later was weighed. It needs a fourth state of a block in eviction, probes and the next hand-over, and would still end at 60 s.
 - **Cost.** With the whole pool out of reach, stopping a keeper takes 60 s, not 30.
-- **Test.** `tests/python/test_cache_keeps_values.py`, `test_a_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value` and the next.
+- **Test.** `tests/cache/test_cache_keeps_values.py`, `test_a_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value` and the next.

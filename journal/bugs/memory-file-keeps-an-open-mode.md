@@ -5,4 +5,4 @@
 - **Cause.** The device opened the file with `O_CREAT`, and looked at neither mode nor owner.
 - **Fix.** Once it knows that the file is empty or a device's, it sets mode 0600. It refuses an empty file of another user than itself or root, and one that it cannot close to others. Someone who opened the file before that keeps the descriptor: a mounted file cannot be replaced by a new one.
 - **Cost.** Such files need a `chown`.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_a_memory_file_that_was_open_to_all_is_closed` and the next.
+- **Test.** `tests/commands/test_up_endings.py`, `test_a_memory_file_that_was_open_to_all_is_closed` and the next.

@@ -5,4 +5,4 @@
 - **Cause.** They read the file for its generation.
 - **Fix.** The pool's floor is enough for a revocation. A rotation passes over such a host while it is away, and refuses while it is live.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_rotation.py`, `test_a_dead_host_whose_key_a_restored_folder_lacks_holds_nothing_up`.
+- **Test.** `tests/commands/test_rotation.py`, `test_a_dead_host_whose_key_a_restored_folder_lacks_holds_nothing_up`.

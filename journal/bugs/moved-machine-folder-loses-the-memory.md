@@ -5,4 +5,4 @@
 - **Cause.** The runtime folder's name is a hash of the real path, and only `up` wrote the notes that tie the two.
 - **Fix.** Every daemon writes them.
 - **Cost.** None. A daemon that cannot write to its folder starts without the notes.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_a_machines_folder_keeps_its_memory_when_it_is_moved_and_linked_back`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_a_machines_folder_keeps_its_memory_when_it_is_moved_and_linked_back`.

@@ -5,4 +5,4 @@
 - **Cause.** The commands relied on JSON's escapes, which stop at U+001F.
 - **Fix.** `log::escape_controls` escapes those and the other marks of direction, in text and in JSON.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_no_name_or_tag_drives_the_terminal`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_no_name_or_tag_drives_the_terminal`.

@@ -5,4 +5,4 @@
 - **Cause.** `up` blocked SIGHUP and waited for it, and Linux queues a blocked signal even if it is ignored. Every way of stopping freed the memory.
 - **Fix.** `up` leaves SIGHUP alone, so it is ignored or ends `up` only. SIGTERM stops the daemons and keeps the memory. Only SIGINT, which `down` now sends, frees it.
 - **Cost.** A script that stops `up` with SIGTERM must run `tenure down` to get the memory back.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_a_hang_up_costs_no_claim` and `test_sigterm_stops_the_daemons_and_keeps_the_memory`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_a_hang_up_costs_no_claim` and `test_sigterm_stops_the_daemons_and_keeps_the_memory`.

@@ -5,4 +5,4 @@
 - **Cause.** Both looked only at the folder's devices.
 - **Fix.** A device that the pool has and the folder lacks counts as unreached, and an add with an id refuses.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_release_requests.py`: `a_folder_that_lacks_a_device`.
+- **Test.** `tests/extents/test_release_requests.py`: `a_folder_that_lacks_a_device`.

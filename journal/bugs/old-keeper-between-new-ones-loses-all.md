@@ -5,4 +5,4 @@
 - **Cause.** The old keeper reuses an entry and leaves its checksum standing.
 - **Fix.** A flag in the header says that the serving keeper writes checksums, and users check them only then. A stopping keeper notes the sum of the entries' versions. If that has changed, another keeper reused entries, and the next writes the checksums anew. Zeroing them at a hand-over would have hidden damage between two keepers. A mark in each state would look like readers to the old keeper, which would evict everything while it waited for them.
 - **Cost.** Two more passes over the entries in a restart.
-- **Test.** `tests/python/test_cache_upgrade.py`, `test_values_outlast_a_keeper_of_the_last_release_between_two_of_this`, and `Store.DamageBetweenTwoKeepersIsFound` and the one before.
+- **Test.** `tests/cache/test_cache_upgrade.py`, `test_values_outlast_a_keeper_of_the_last_release_between_two_of_this`, and `Store.DamageBetweenTwoKeepersIsFound` and the one before.

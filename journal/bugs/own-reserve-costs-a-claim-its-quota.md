@@ -6,4 +6,4 @@
 - **Fix.** A claim that a device refuses for the quota stops the refills, waits for those under way and tries again, whether or not the reserve has blocks just then. None of a million takes was refused.
 - **Cost.** One more try before such a refusal. The reserve stays empty while that claim waits.
 - **Wrong guess.** That the take did not wait for the reserve's releases. Those go ahead of it. Stopping the refills only during the wait left 1 refusal in 200,000, where the reserve had emptied just after the device judged.
-- **Test.** `tests/cluster/test_quota_moves.py`, `test_no_take_within_the_quota_is_refused`.
+- **Test.** `tests/room/test_quota_moves.py`, `test_no_take_within_the_quota_is_refused`.

@@ -5,4 +5,4 @@
 - **Cause.** The keeper claimed on its only thread, for half of that user's timeout, and so published no silence.
 - **Fix.** It waits 0.5 s, or longer for a while if claims have proved slower than that. A patient request then waits aside, and is tried again four times a second. At first it waited after any failed claim, so a banned host's sets took half of their timeout to fail.
 - **Cost.** Such a set may end up to 0.5 s after the device is back.
-- **Test.** `tests/python/test_cache_keeps_values.py`, `test_a_patient_set_waits_out_an_outage_and_holds_up_nobody`.
+- **Test.** `tests/cache/test_cache_keeps_values.py`, `test_a_patient_set_waits_out_an_outage_and_holds_up_nobody`.

@@ -12,4 +12,4 @@ overwrite the agent's 60 s with their own 5.
 
 **Cost.** With a paused worker, or an idle one that has no background thread, the agent takes 1 s longer to stop, and a shutdown frees the host's blocks after 60 s.
 
-**Tests.** `AgentTest.AsksForAllItsGraceIfAWorkerHasPausedSinceItJoined`, and `paused_when_its_agent_stops` in `test_healthy_hosts.py`.
+**Tests.** `AgentTest.AsksForAllItsGraceIfAWorkerHasPausedSinceItJoined`, and `paused_when_its_agent_stops` in `test_agent_restarts.py`.

@@ -5,4 +5,4 @@
 - **Cause.** [The threads now start in the constructor](plugins-at-a-thread-limit-write-late.md), and a child has none of them.
 - **Fix.** A child starts its own with its first submit.
 - **Cost.** None.
-- **Test.** `tests/python/test_plugins.py`, `test_a_connector_that_was_made_before_a_fork_works_in_the_child`.
+- **Test.** `tests/cache/test_plugins.py`, `test_a_connector_that_was_made_before_a_fork_works_in_the_child`.

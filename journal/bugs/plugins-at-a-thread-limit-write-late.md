@@ -5,4 +5,4 @@
 - **Cause.** `ThreadPoolExecutor.submit` queues the job, and only then starts a thread.
 - **Fix.** All threads start in the constructor.
 - **Cost.** Four idle threads for LMCache, and eight for vLLM.
-- **Test.** `tests/python/test_plugins.py`, `test_no_submit_needs_a_new_thread`.
+- **Test.** `tests/cache/test_plugins.py`, `test_no_submit_needs_a_new_thread`.

@@ -5,4 +5,4 @@
 - **Cause.** It was offered with its gaps, and an acceptor takes an extent with gaps for unsound.
 - **Fix.** It is offered without them. It is blank, so its offsets mean nothing.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_hand_over_ends.py`: `test_an_extent_that_is_put_back_without_some_blocks_can_be_accepted`.
+- **Test.** `tests/extents/test_hand_over_ends.py`: `test_an_extent_that_is_put_back_without_some_blocks_can_be_accepted`.

@@ -5,4 +5,4 @@
 - **Cause.** The worker and the managers both judged room by free counts.
 - **Fix.** A device that refuses a run for the quota has that run, so the worker names it. [Moving a quota](../moving-a-quota.md) has the design.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_quota_moves.py`, `test_a_quota_moves_to_the_device_that_has_the_run`.
+- **Test.** `tests/room/test_quota_moves.py`, `test_a_quota_moves_to_the_device_that_has_the_run`.

@@ -5,4 +5,4 @@
 - **Cause.** They made up a complete outcome, and were content with any device that answered.
 - **Fix.** They need a device that has the policy. The list names the devices that it lacks, and exits with 1.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_the_list_of_quotas_says_which_device_it_lacks` and `test_a_pool_that_awaits_its_policy_is_not_said_to_have_none`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_the_list_of_quotas_says_which_device_it_lacks` and `test_a_pool_that_awaits_its_policy_is_not_said_to_have_none`.

@@ -5,4 +5,4 @@
 - **Cause.** Only the largest want counted, whether or not it could fit, and the whole quota went to its device.
 - **Fix.** The managers keep every recent want, and serve those that fit. [Moving a quota](../moving-a-quota.md) has the design.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_quota_moves.py`, `test_a_hand_over_that_could_never_fit_moves_no_quota`.
+- **Test.** `tests/room/test_quota_moves.py`, `test_a_hand_over_that_could_never_fit_moves_no_quota`.

@@ -5,4 +5,4 @@
 - **Cause.** The request was made and judged for each device, but a program is not told which.
 - **Fix.** A request by size is now one order with a copy on each device. It says what each worker may keep on all devices together, and a worker hears it once.
 - **Cost.** `outstanding` reads every device. A worker of 0.3.0 still hears a part for each device.
-- **Test.** `tests/cluster/test_release_requests.py`: `heard_once_and_met_by_blocks_of_any_device`.
+- **Test.** `tests/extents/test_release_requests.py`: `heard_once_and_met_by_blocks_of_any_device`.

@@ -5,7 +5,7 @@
 - **Cause.** Accepted hand-overs have no record until their worker writes one. Once any record had the tag, the command waited 50 ms and took silence for nothing held. A worker also took a hand-over for recorded when the inbox had been full.
 - **Fix.** Before a worker first accepts a hand-over on a device, it stores a word that says it will answer. Once it has recorded what it holds under every tag that is asked for, it stores a digest of those requests. Until then all its blocks there count as outstanding. The word is one that the guard already let a worker store, so devices need no change.
 - **Cost.** One round trip before a worker's first hand-over on each device. A paused worker that has ever accepted one holds up every release by tag of its host.
-- **Test.** `tests/cluster/test_hand_over_ends.py`: `test_a_release_by_tag_waits_for_a_holder_that_is_late`, and the test after it.
+- **Test.** `tests/extents/test_hand_over_ends.py`: `test_a_release_by_tag_waits_for_a_holder_that_is_late`, and the test after it.
 
 A time in place of the digest would not do: a device stamps a request before it runs it, so a later stamp does not show that a read saw an earlier store.
 

@@ -5,4 +5,4 @@
 - **Cause.** The open was told on a new connection, while the old one still stated the larger capacity.
 - **Fix.** Opens and closes are told at once, on the connection that holds the process's capacities.
 - **Cost.** Closing a cache that has a capacity sends the keeper a message.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_namespace_that_is_opened_again_with_less_capacity_shrinks`.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_namespace_that_is_opened_again_with_less_capacity_shrinks`.

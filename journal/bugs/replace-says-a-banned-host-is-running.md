@@ -5,4 +5,4 @@
 - **Cause.** The command never looked at the ban.
 - **Fix.** It says that the ban stands, and how to lift it. It does not lift it unasked.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_replacing_a_banned_host_says_that_the_ban_stands`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_replacing_a_banned_host_says_that_the_ban_stands`.

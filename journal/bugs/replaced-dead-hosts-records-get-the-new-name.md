@@ -5,4 +5,4 @@
 - **Cause.** The log's reader learnt of a new machine only from a fence for a revoked key, and a head that is fenced already gets none. `who` did not ask.
 - **Fix.** The device logs each CAS of a head's key floor. New memory is given the same floor again, so only a rise counts.
 - **Cost.** A new kind of record, which needs the commands of 0.4.0.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_a_replaced_machines_records_do_not_get_the_new_name`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_a_replaced_machines_records_do_not_get_the_new_name`.

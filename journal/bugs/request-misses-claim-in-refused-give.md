@@ -5,4 +5,4 @@
 - **Cause.** A claim leaves the worker's ledger during a give, and the worker remembers only the newest claim that it has been asked for.
 - **Fix.** A request also looks at the claims that are being given.
 - **Cost.** A listener may be asked for a claim whose give then succeeds.
-- **Test.** `tests/cluster/test_hand_over_ends.py`: `test_a_request_reaches_a_claim_whose_give_is_being_refused`.
+- **Test.** `tests/extents/test_hand_over_ends.py`: `test_a_request_reaches_a_claim_whose_give_is_being_refused`.

@@ -5,4 +5,4 @@
 - **Cause.** Only a caller's claim asked for a move.
 - **Fix.** A refill that is refused for a part asks too, without waiting. [Moving a quota](../moving-a-quota.md) has the design.
 - **Cost.** One load from each device every 0.8 s, while refills are refused for the quota.
-- **Test.** `tests/cluster/test_quota_moves.py`, `test_a_reserve_has_its_hosts_quota_moved`.
+- **Test.** `tests/room/test_quota_moves.py`, `test_a_reserve_has_its_hosts_quota_moved`.

@@ -5,4 +5,4 @@
 - **Cause.** The runbook took the file from a device, which `host add` does not update, and only a rotation looked for live heads that the folder lacks.
 - **Fix.** It takes the file from a manager. In the admin folder `health` names such a head, and every command that writes `cluster.toml` refuses. Other machines' folders need not list every host, so they are not judged.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_an_admin_folder_that_lacks_a_live_host_is_named_and_changes_nothing`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_an_admin_folder_that_lacks_a_live_host_is_named_and_changes_nothing`.

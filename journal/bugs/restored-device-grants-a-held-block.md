@@ -5,4 +5,4 @@
 - **Cause.** The only witness of the lost past was a mark in the agents' memory.
 - **Fix.** [Every worker is a witness](../every-worker-is-a-witness.md): the holder gets `Fenced`, as after a wipe.
 - **Cost.** One store for each request on the device, and one reconnection of each worker that had changed anything when its link breaks.
-- **Test.** `tests/cluster/test_restores.py`, the three tests of the lost past; `LostAnswers` in `copies_test.cc`; `lost_past_test.cc`; `model/witness.pml`.
+- **Test.** `tests/device/test_restores.py`, the three tests of the lost past; `LostAnswers` in `copies_test.cc`; `lost_past_test.cc`; `model/witness.pml`.

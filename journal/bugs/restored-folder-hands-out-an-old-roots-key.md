@@ -5,4 +5,4 @@
 - **Cause.** The restore takes each host's key from its machine, and the folder copied that file to `machines/` as it was.
 - **Fix.** A host's key is derived again from the folder's root, at the same generation, before it is handed out.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_rotation.py`, `test_a_key_that_was_restored_from_a_host_that_is_behind_is_replaced`.
+- **Test.** `tests/commands/test_rotation.py`, `test_a_key_that_was_restored_from_a_host_that_is_behind_is_replaced`.

@@ -5,4 +5,4 @@
 - **Cause.** Copying deletes nothing, so the machine still had the `root.next.key` of the rotation before, and took it for the next root.
 - **Fix.** Once keys have been rotated, a device's folder in `machines/` always has that file. Between rotations it repeats `root.key`, so a copy overwrites the old one.
 - **Cost.** None. Folders that 0.3.0 wrote get the file with the next `host`, `device` or `keys` command that writes them.
-- **Test.** `missed_a_rotation_admits_no_retired_key` in `tests/cluster/test_rotation.py`.
+- **Test.** `missed_a_rotation_admits_no_retired_key` in `tests/commands/test_rotation.py`.

@@ -5,4 +5,4 @@
 - **Cause.** What a victim had beyond the insert's need was freed, and the rival claimed it. With no manager no share binds, so nothing gave it back.
 - **Fix.** While no manager runs and the device is all but full, the worker keeps those blocks for its next inserts, until none has renewed a block for a second.
 - **Cost.** They lie idle meanwhile. A cache that inserts less than once a second still loses them.
-- **Test.** `src/client/worker/evicting/insert_test.cc`, `KeepsWhatIsLeftOfAVictimForASecondWhileNoManagerRuns`, and `tests/cluster/test_evicting.py`.
+- **Test.** `src/client/worker/evicting/insert_test.cc`, `KeepsWhatIsLeftOfAVictimForASecondWhileNoManagerRuns`, and `tests/room/test_evicting.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Files were made for the caller, not for the folder's owner.
 - **Fix.** What root writes in a folder goes to that folder's owner, before the file gets its name. Any other user than the owner is refused. `cluster.toml` now also has its mode before it has its name, so no daemon can find it unreadable.
 - **Cost.** One more sync for each file.
-- **Test.** `tests/cluster/test_rotation.py`, `test_what_root_writes_stays_the_owners`.
+- **Test.** `tests/commands/test_rotation.py`, `test_what_root_writes_stays_the_owners`.

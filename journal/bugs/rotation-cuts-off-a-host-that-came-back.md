@@ -5,4 +5,4 @@
 - **Cause.** Step 3 did not look for users of old keys, and the end took a host that was still live for one that had its key.
 - **Fix.** [The rotation goes by what the devices say](../rotation-asks-the-devices.md).
 - **Cost.** The command can take 4 s after a device's restart.
-- **Test.** `tests/cluster/test_rotation.py`, `test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device` and the next.
+- **Test.** `tests/commands/test_rotation.py`, `test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device` and the next.

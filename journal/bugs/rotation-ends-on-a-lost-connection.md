@@ -5,4 +5,4 @@
 - **Cause.** Any failure to connect under the old root counted as a refusal.
 - **Fix.** [The rotation goes by what the devices say](../rotation-asks-the-devices.md).
 - **Cost.** Devices must run 0.4.0.
-- **Test.** `tests/cluster/test_rotation.py`, `test_the_last_step_ends_only_when_the_device_says_so`.
+- **Test.** `tests/commands/test_rotation.py`, `test_the_last_step_ends_only_when_the_device_says_so`.

@@ -5,4 +5,4 @@
 - **Cause.** Only devices were checked before a restart.
 - **Fix.** Agents are too. The first form of the fix passed by chance: a device that has just restarted has no notice yet, so the command now waits for one.
 - **Cost.** Up to 1 s in a rotation.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_a_rotation_restarts_no_agent_whose_workers_would_lose_their_claims`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_a_rotation_restarts_no_agent_whose_workers_would_lose_their_claims`.

@@ -5,4 +5,4 @@
 - **Cause.** The check connects with the host's key, and the device noted any handshake under the next root for good.
 - **Fix.** [The rotation goes by what the devices say](../rotation-asks-the-devices.md).
 - **Cost.** None.
-- **Test.** `tests/cluster/test_rotation.py`, `test_a_leak_check_with_the_new_key_is_not_taken_for_the_agent`.
+- **Test.** `tests/commands/test_rotation.py`, `test_a_leak_check_with_the_new_key_is_not_taken_for_the_agent`.

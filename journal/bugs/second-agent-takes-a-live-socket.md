@@ -11,4 +11,4 @@ not have been held by an agent of an earlier version.
 
 **Cost.** If a machine is given another head, its running workers must be restarted. Their error says so.
 
-**Test.** `neither_a_live_socket` in `test_healthy_hosts.py`.
+**Test.** `neither_a_live_socket` in `test_agent_restarts.py`.

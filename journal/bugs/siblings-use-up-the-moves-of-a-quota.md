@@ -6,4 +6,4 @@
 - **Fix.** In its first 500 ms a claim tries up to 24 times.
 - **Cost.** Such a claim may be refused later than before.
 - **Tried.** Managers counted equal claims of several workers as a series, so that all the rest of the quota went to one device. That helped only where one device could hold it all, and was dropped.
-- **Test.** `test_workers_of_one_host_are_not_refused_its_quota_on_many_devices` in `tests/cluster/test_quota_moves.py`.
+- **Test.** `test_workers_of_one_host_are_not_refused_its_quota_on_many_devices` in `tests/room/test_quota_moves.py`.

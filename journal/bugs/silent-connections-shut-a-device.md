@@ -5,4 +5,4 @@
 - **Cause.** Up to 4,096 handshakes could wait, whatever that limit was.
 - **Fix.** They get an eighth of it, and the oldest makes way.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_healthy_hosts.py`: `silent_connections_do_not_shut_a_device`.
+- **Test.** `tests/agent/test_agent_restarts.py`: `silent_connections_do_not_shut_a_device`.

@@ -5,4 +5,4 @@
 - **Cause.** Only a ring that had wrapped counted as incomplete.
 - **Fix.** A lost stretch counts too, and so does a log that begins after the pool was founded. Nothing records when a device first ran, so with several devices the first 60 s are let pass.
 - **Cost.** `--since` also exits with 1 if it reaches back past the addition of a device.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_since_fails_if_the_log_began_again_in_that_time`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_since_fails_if_the_log_began_again_in_that_time`.

@@ -5,4 +5,4 @@
 - **Cause.** An overrun was noted, and not counted.
 - **Fix.** With `--since` it counts as [a lost stretch](since-exits-0-past-the-start-of-the-log.md) does.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_since_fails_if_the_ring_overtakes_the_reader`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_since_fails_if_the_ring_overtakes_the_reader`.

@@ -5,4 +5,4 @@
 - **Cause.** The request named a slot and no epoch.
 - **Fix.** Each worker's amount has the low five bits of its epoch.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_release_requests.py`: `not_for_the_next_worker`.
+- **Test.** `tests/extents/test_release_requests.py`: `not_for_the_next_worker`.

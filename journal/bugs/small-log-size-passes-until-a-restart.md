@@ -5,4 +5,4 @@
 - **Cause.** Only the log's writer knew the limits.
 - **Fix.** The configuration's reader checks them.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_a_log_size_that_the_device_would_refuse_is_refused_at_once`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_a_log_size_that_the_device_would_refuse_is_refused_at_once`.

@@ -5,4 +5,4 @@
 - **Cause.** A manager that starts from the stand-in has an empty policy, yet it set its `merged` word, which says that the device has all that is on its disk.
 - **Fix.** Such a manager sets no `merged` word and goes by none. It still admits new memory on the word of a device that survived.
 - **Cost.** With no such device, new memory admits nobody until the folder is of use again.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_a_manager_without_its_disk_admits_no_banned_host_to_new_memory`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_a_manager_without_its_disk_admits_no_banned_host_to_new_memory`.

@@ -11,4 +11,4 @@ because of [the pacemaker](../the-pacemaker.md).
 
 **Cost.** The first ring is passed on at once. In a stream, the next waits up to 3 ms for each device that rang, on a host with 32 workers.
 
-**Test.** `stream_of_rings` in `test_healthy_hosts.py`.
+**Test.** `stream_of_rings` in `test_agent_restarts.py`.

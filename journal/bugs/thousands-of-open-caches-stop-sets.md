@@ -5,4 +5,4 @@
 - **Cause.** A hello lists one capacity for each open cache, and a message holds 128 KiB.
 - **Fix.** It lists each namespace once. Opening an 8,190th namespace with a capacity is a bad argument, which leaves the others alone. Hellos in several parts would need a verb that a keeper of 0.3.0 hangs up on.
 - **Cost.** None.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_thousands_of_open_caches_with_a_capacity_stop_no_set` and the next.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_thousands_of_open_caches_with_a_capacity_stop_no_set` and the next.

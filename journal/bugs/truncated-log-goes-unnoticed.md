@@ -5,4 +5,4 @@
 - **Cause.** The device compared only the file's name and inode.
 - **Fix.** It checks the size and the header too, sets such a file aside, and starts a new one.
 - **Cost.** One small read a second.
-- **Test.** `tests/cluster/test_true_reports.py`, `test_a_log_that_is_emptied_in_place_is_begun_again`.
+- **Test.** `tests/commands/test_partial_answers.py`, `test_a_log_that_is_emptied_in_place_is_begun_again`.

@@ -11,4 +11,4 @@
   messages in both, and in the first they must go on granting claims. So they do in the second. Only a spare that never serves until the old server has agreed would prevent that, and then a dead machine could not be replaced.
   The spare's side is as blind: to it and to managers that cannot reach the old server, a machine that is cut off looks like one that is dead. More devices do not help, since the old server and its host may be cut off from those too.
   A lease from the managers would end the first run's claims, and so would taking the word of any host that says that the device has moved.
-- **Tests.** `tests/cluster/test_two_servers.py`. `no_manager_can_find` is expected to fail.
+- **Tests.** `tests/policy/test_two_servers.py`. `no_manager_can_find` is expected to fail.

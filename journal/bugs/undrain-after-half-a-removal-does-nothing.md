@@ -5,4 +5,4 @@
 - **Cause.** Agents leave a removed device for good, and `drain` and `undrain` overwrote the removal.
 - **Fix.** Both refuse a removed device, and they and `health` say to finish the removal.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_membership_checks.py`, `test_half_a_removal_can_only_be_finished`.
+- **Test.** `tests/commands/test_membership_checks.py`, `test_half_a_removal_can_only_be_finished`.

@@ -5,4 +5,4 @@
 - **Cause.** `up` went by the file's time and size, and noted them before it had loaded it.
 - **Fix.** It goes by the text, as the daemons do, and notes that only once the file is adopted. After any failure it tries again twice a second.
 - **Cost.** It reads the file 50 times a second, and notices a mended file up to 0.5 s later.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_up_reads_its_configuration_again_although_its_time_and_size_are_the_same`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_up_reads_its_configuration_again_although_its_time_and_size_are_the_same`.

@@ -5,4 +5,4 @@
 - **Cause.** Managers were started first, and counted the silence of hosts whose turn had not come.
 - **Fix.** Of the daemons that are due together, managers start last.
 - **Cost.** None. The list of pids is still written after each start, since a daemon that it lacked would block a takeover.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_up_starts_no_manager_until_it_has_started_every_agent`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_up_starts_no_manager_until_it_has_started_every_agent`.

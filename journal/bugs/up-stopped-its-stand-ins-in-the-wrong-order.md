@@ -5,4 +5,4 @@
 - **Cause.** `up` stopped the stand-ins one by one, the device first. Each agent then waited for that device until it was killed.
 - **Fix.** One routine now stops any set of daemons: managers, then agents, then devices, and those of a kind together. The end of a stand-in, a move, and daemons that leave `cluster.toml` all use it.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_stand_ins_are_stopped_in_an_order_that_holds_up_none_of_them`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_stand_ins_are_stopped_in_an_order_that_holds_up_none_of_them`.

@@ -5,4 +5,4 @@
 - **Cause.** `up` went by the file, and agents by the policy.
 - **Fix.** `up` waits for no host on a device that the policy has removed.
 - **Cost.** None.
-- **Test.** `whose_file_lacks_a_removal` in `tests/cluster/test_membership_checks.py`. Forms with two hosts passed without the fix too, with `down` or SIGTERM, so it has 32. None failed with the fix.
+- **Test.** `whose_file_lacks_a_removal` in `tests/commands/test_membership_checks.py`. Forms with two hosts passed without the fix too, with `down` or SIGTERM, so it has 32. None failed with the fix.

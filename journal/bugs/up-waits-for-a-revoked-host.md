@@ -5,4 +5,4 @@
 - **Cause.** `up` waited for every host that was not banned.
 - **Fix.** It does not wait for one whose key the pool has revoked.
 - **Cost.** None.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_up_takes_over_after_an_interrupted_replacement`.
+- **Test.** `tests/commands/test_up_endings.py`, `test_up_takes_over_after_an_interrupted_replacement`.

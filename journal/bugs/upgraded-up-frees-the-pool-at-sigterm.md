@@ -5,4 +5,4 @@
 - **Cause.** The steps left the `up` of 0.3.0 running, and that release frees the pool at SIGTERM.
 - **Fix.** No later program can change what the old one does, so the changelog's first step is to end it with SIGKILL and run the new one. The case passes with that step, and cannot without.
 - **Cost.** None.
-- **Test.** `test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step` in `tests/cluster/test_upgrade.py`.
+- **Test.** `test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step` in `tests/release/test_upgrade.py`.

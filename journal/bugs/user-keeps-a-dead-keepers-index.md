@@ -5,4 +5,4 @@
 - **Cause.** It dropped an index only on losing a keeper that had answered it once.
 - **Fix.** [The check of the index's path](removed-cache-files-give-stale-values.md) decides that now.
 - **Cost.** No more than that check.
-- **Test.** `tests/python/test_cache_one_per_host.py`, `test_a_user_that_never_had_an_answer_follows_the_next_keeper`.
+- **Test.** `tests/cache/test_cache_one_per_host.py`, `test_a_user_that_never_had_an_answer_follows_the_next_keeper`.

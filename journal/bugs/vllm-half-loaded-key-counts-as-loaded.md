@@ -5,4 +5,4 @@
 - **Cause.** Outcomes are by chunk, and that list is by key.
 - **Fix.** A key with any failed chunk is left out.
 - **Cost.** None.
-- **Test.** `tests/python/test_plugins.py`, `test_vllm_calls_no_key_loaded_if_one_of_its_chunks_was_not`.
+- **Test.** `tests/cache/test_plugins.py`, `test_vllm_calls_no_key_loaded_if_one_of_its_chunks_was_not`.

@@ -5,4 +5,4 @@
 - **Cause.** The job's chunks went into a dictionary by key.
 - **Fix.** They stay in lists.
 - **Cost.** None.
-- **Test.** `tests/python/test_plugins.py`, `test_vllm_fills_every_chunk_of_a_load_that_repeats_a_key`.
+- **Test.** `tests/cache/test_plugins.py`, `test_vllm_fills_every_chunk_of_a_load_that_repeats_a_key`.

@@ -7,4 +7,4 @@
 - **A failed attempt.** The agent and its workers asked for the whole 60 s. The test below then passed, and `test_blocks_come_back_soon_when_the_workers_die_after_their_agent_stopped` failed. It was left out.
 - **What is possible.** A machine that is frozen for 30 s and one that has lost power are equally silent for the first 10, so no fix can keep both promises there.
   If only the processes are paused, their kernel still answers TCP keepalives. A device could count that as a beat, on the connection of a worker that stands in. That was not built: it needs a counterpart for rings, and a proxy would answer for a dead host.
-- **Test.** `tests/cluster/test_open_commands.py`, which is expected to fail.
+- **Test.** `tests/agent/test_stopped_agent.py`, which is expected to fail.

@@ -11,4 +11,4 @@ Keeping the whole old attachment was rejected: workers would then use one device
 
 **Cost.** A host with a wrong file is no longer fenced, so it keeps blocks that it cannot reach, a dead worker's too, until the file is mended. `health` names it.
 
-**Tests.** `AgentTest.BeatsWhereADeviceWasUntilItAnswersWhereItIsSaidToBe`, and `wrong_block_numbers` in `test_healthy_hosts.py`.
+**Tests.** `AgentTest.BeatsWhereADeviceWasUntilItAnswersWhereItIsSaidToBe`, and `wrong_block_numbers` in `test_agent_restarts.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Nothing checked that the root was ever admitted.
 - **Fix.** Every command that edits the folder checks that the managers' key, which the pool vouches for, comes from that root. [The rotation goes by what the devices say](../rotation-asks-the-devices.md).
 - **Cost.** None.
-- **Test.** `tests/cluster/test_rotation.py`, `test_a_wrong_root_key_is_refused`.
+- **Test.** `tests/commands/test_rotation.py`, `test_a_wrong_root_key_is_refused`.

@@ -14,4 +14,4 @@
 - **A third case.** A model that tested the operator's tools gave the old file to a manager with a new disk and to one host, whose beats then let the live server be shut. A manager that has not used its address before now shuts no server that has hosts and a higher rank (`an_old_file_on_a_new_manager`).
   So a device moves back to memory that still serves only once the other server is stopped. If that one is out of reach just as the manager gets the old file, the move counts as meant.
 - **Cost.** With no manager, a device that has lost its memory stays out of use; a command used to admit it. To move a device back to shut memory takes a manager that remembers the move, or `tenure down` there.
-- **Tests.** `tests/cluster/test_two_servers.py`, from `a_command_with_the_new_address` to `a_copy_of_a_folder`; `NewMemory.IsAdmittedByACommandOnlyForADeviceThatIsBeingAdded`. `IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved` now asks a manager what it asked a command.
+- **Tests.** `tests/policy/test_two_servers.py`, from `a_command_with_the_new_address` to `a_copy_of_a_folder`; `NewMemory.IsAdmittedByACommandOnlyForADeviceThatIsBeingAdded`. `IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved` now asks a manager what it asked a command.

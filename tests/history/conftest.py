@@ -1,6 +1,3 @@
-from fixtures import *  # noqa: F403
-
-
 def pytest_collection_modifyitems(items):
     """xdist deals tests in pairs, so put a short cluster before each of the longest."""
     places = [

@@ -1,3 +1,3 @@
-# It needs a cluster, so tests/cluster/test_fault_library.py runs it, and ctest does not.
+# It needs a cluster, so tests/library/test_library.py runs it, and ctest does not.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 tenure_test_program(library_test "${sources}" tenure_cache tenure_extents GTest::gtest_main)

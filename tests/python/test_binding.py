@@ -15,10 +15,10 @@ import tracemalloc
 
 import numpy as np
 import pytest
-from values import forks
 
 import tenure
 from harness import BLOCK, wait_until
+from values import forks
 
 
 @pytest.fixture

@@ -9,12 +9,12 @@ import time
 from contextlib import ExitStack
 
 import pytest
+from test_agent import dial, query
 
 from faults import SILENCE, dead, paused, settles_at
 from harness import TENURE, run, wait_until
+from machines import complaints, edit_config, second_machine
 from remote import RemoteWorker
-from test_agent import dial, query
-from test_copies import complaints, edit_config, second_machine
 
 GRACE_STEP = 5
 

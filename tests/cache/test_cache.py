@@ -9,12 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from values import KIB, MIB, REAL_SIZES, forks, spawn_user, value_of
 
 import tenure
 from faults import paused
 from harness import BLOCK, TENURE, is_running, wait_until
 from tenure.cache import Cache
+from values import KIB, MIB, REAL_SIZES, forks, spawn_user, value_of
 
 
 def keeper_socket(cluster):

@@ -1,9 +1,8 @@
 """The cache on a device that is put back to an older state."""
 
-from values import spawn_user
-
 from harness import wait_until
 from snapshots import lost_past
+from values import spawn_user
 
 
 def test_a_value_from_the_lost_past_is_missed_though_its_writer_has_gone(configure, open_cache):

@@ -5,11 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from selenium.webdriver import ActionChains
+from test_page import browser, shows, text  # noqa: F401
 
 import tenure
 from harness import wait_until
 from monitoring import address, get_json, wait_ready
-from test_page import browser, shows, text  # noqa: F401
 
 # Stops the page's own requests, and draws the last answer again after arguments[0] has changed it.
 REDRAW = "refresh = () => {}; window.fetch = () => new Promise(() => {}); eval(arguments[0]); draw();"

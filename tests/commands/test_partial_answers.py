@@ -160,8 +160,9 @@ def test_a_device_that_cannot_begin_a_new_log_says_so(configure):
 
 ON_A_DISK_FOR_ONE_LOG = """
 import sys
-from harness import Cluster, run
-from test_true_reports import logs_a_rejection
+from harness import ROOT, Cluster, run
+sys.path.append(str(ROOT / "tests/commands"))
+from test_partial_answers import logs_a_rejection
 cluster = Cluster(sys.argv[1])
 cluster.devices[0].disk.mkdir()
 run("mount", "-t", "tmpfs", "-o", "size=100m", "none", cluster.devices[0].disk)

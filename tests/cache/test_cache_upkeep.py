@@ -10,10 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper
-from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, TENURE, pause, wait_until
+from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper
+from values import MIB, spawn_user, value_of
 
 
 def fullest_device(cluster):

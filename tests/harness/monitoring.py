@@ -77,3 +77,14 @@ def leak(cluster, claim, blocks):
 def beside(claim, *distances):
     """Blocks in the claim's half of a 4 GiB pool or the other, and clear of it."""
     return [(claim.blocks[0] + 1024) % 2048 // 512 * 512 + distance for distance in distances]
+
+
+def problems(cluster):
+    done = cluster.tenure("health", "--json", check=False)
+    found = {(each["kind"], each["subject"]) for each in json.loads(done.stdout)["problems"]}
+    assert done.returncode == (1 if found else 0)
+    return found
+
+
+def has_problems(cluster, *expected):
+    wait_until(lambda: problems(cluster) == set(expected), what=f"the problems are {expected}")

@@ -5,11 +5,11 @@ import signal
 import stat
 
 import pytest
-from keepers import restart_keeper
-from values import MIB, forks, spawn_user
 
 from harness import BLOCK, is_running, pause, wait_until
+from keepers import restart_keeper
 from tenure.cache import Cache
+from values import MIB, forks, spawn_user
 
 
 def remove_files(cluster):

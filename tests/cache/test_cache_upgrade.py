@@ -4,12 +4,12 @@ import os
 import signal
 
 import pytest
-from keepers import stop_keeper
-from values import MIB, program
 
 import tenure
 from harness import is_running, pause, wait_until
+from keepers import stop_keeper
 from tenure.cache import Cache
+from values import MIB, program
 
 pytestmark = [pytest.mark.release_only, pytest.mark.timeout(1800)]  # the first may have to build that release
 

@@ -10,10 +10,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from test_agent import dial
 
 from faults import dead, settles_at
 from harness import native_env
-from test_agent import dial
 
 
 @contextlib.contextmanager

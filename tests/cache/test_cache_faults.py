@@ -8,10 +8,10 @@ import signal
 import time
 
 import pytest
-from keepers import LARGE, READERS, WRITING, freeze, restart_keeper
-from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, pause, wait_until
+from keepers import LARGE, READERS, WRITING, freeze, restart_keeper
+from values import MIB, spawn_user, value_of
 
 
 def recovers(cache):

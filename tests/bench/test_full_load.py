@@ -3,9 +3,9 @@
 import fcntl
 
 import pytest
+from test_bench import bench  # noqa: F401
 
 from harness import BENCH, ROOT
-from test_bench import bench  # noqa: F401
 
 FOLDER = ROOT / "workloads" / "faults"
 NOBODY_IS_FENCED = {"blackout", "restarts", "stalls", "one-device"}

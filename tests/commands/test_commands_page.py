@@ -2,8 +2,9 @@
 
 import re
 
-from harness import ROOT, TENURE, run
 from test_cli import commands
+
+from harness import ROOT, TENURE, run
 
 
 def test_the_reference_has_every_command_with_its_options():

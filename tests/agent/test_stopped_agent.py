@@ -1,8 +1,9 @@
-"""Open bugs of fences and sweeps. Each test asks for the right behaviour, and so fails."""
+"""Open bugs of a host whose agent is stopped. Each test asks for the right behaviour, and so fails."""
 
 import pytest
 
-from harness import wait_until
+from faults import paused
+from harness import wait_until, watch
 
 pytestmark = pytest.mark.release_only
 
@@ -26,3 +27,13 @@ def test_a_shutdown_frees_in_10_s_all_but_what_is_on_offer(configure):
     cluster.agents[0].stop()
     dying.kill()
     wait_until(lambda: cluster.status()["free"] >= cluster.status()["total"] - 1, timeout=10)
+
+
+@pytest.mark.xfail(reason="a worker that stalls looks like one that has died", raises=AssertionError)
+def test_a_worker_that_is_paused_after_its_agent_has_stopped_keeps_its_claims(configure):
+    cluster = configure().start()
+    worker = cluster.spawn_worker(0)
+    worker.claim(1)
+    assert cluster.agents[0].stop() == 0
+    with paused(worker):
+        assert not watch(lambda: cluster.host(0)["state"] == "fenced", 45)

@@ -13,12 +13,12 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from values import KIB, MIB, forks, spawn_user, value_of
 
 from harness import pause, wait_until
 from tenure.cache import Cache
 from tenure.plugins.lmcache import Connector
 from tenure.plugins.prompts import PromptCache
+from values import KIB, MIB, forks, spawn_user, value_of
 
 
 @pytest.fixture

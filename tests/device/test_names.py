@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TENURE, native_env, run
+from harness import ROOT, TENURE, native_env, run
 
 UNSHARE = [
     "unshare",
@@ -51,7 +51,8 @@ def test_a_device_is_reached_by_name(case, tmp_path):
         pytest.skip("this user may not make namespaces")
     (tmp_path / "nsswitch.conf").write_text("passwd: files\ngroup: files\nhosts: dns\n")
     (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\n")
-    run(*UNSHARE, sys.executable, __file__, case, cwd=tmp_path, env=dict(os.environ))  # with any sanitizer
+    env = os.environ | {"PYTHONPATH": str(ROOT / "tests/harness")}  # with any sanitizer
+    run(*UNSHARE, sys.executable, __file__, case, cwd=tmp_path, env=env)
 
 
 def serve_names(server, delay, addresses):

@@ -5,9 +5,9 @@ import contextlib
 import time
 
 import pytest
+from test_fair_shares import Hoarder, fill
 
 from harness import wait_until
-from test_fair_shares import Hoarder, fill
 
 import tenure  # isort: skip
 

@@ -1,25 +1,13 @@
 """`tenure health`, `status` and the probes name an outage and its true cause."""
 
 import contextlib
-import json
 
 import pytest
 
 import tenure
 from faults import small_disk
 from harness import BLOCK, TENURE, copy_live, is_running, remove_live, run, wait_until
-from monitoring import address, get, wait_ready
-
-
-def problems(cluster):
-    done = cluster.tenure("health", "--json", check=False)
-    found = {(each["kind"], each["subject"]) for each in json.loads(done.stdout)["problems"]}
-    assert done.returncode == (1 if found else 0)
-    return found
-
-
-def has_problems(cluster, *expected):
-    wait_until(lambda: problems(cluster) == set(expected), what=f"the problems are {expected}")
+from monitoring import address, get, has_problems, problems, wait_ready
 
 
 def not_ready(cluster, section, words):

@@ -1,7 +1,6 @@
 """Machines that are copied, put back to an older state, or given settings that disagree."""
 
 import contextlib
-import re
 import shutil
 import time
 
@@ -9,35 +8,9 @@ import pytest
 
 import tenure
 from faults import claim_when_free, dead, paused, settles_at
-from harness import TENURE, copy_live, run, wait_until
+from harness import copy_live, wait_until
+from machines import complaints, edit_config, second_machine
 from snapshots import Snapshot
-
-
-@contextlib.contextmanager
-def second_machine(cluster, folder, with_memory=False):
-    """Another agent for head 0, not yet started. With its memory, it has the first one's run folder too."""
-    runtime = cluster.runtime / "second"
-    shutil.copytree(cluster.dir / "keys", folder / "keys")
-    settings = re.sub(r"(?m)^http = .*\n", "", (cluster.dir / "cluster.toml").read_text())
-    (folder / "cluster.toml").write_text(f'runtime = "{runtime}"\n{settings}')
-    if with_memory:
-        copy_live(cluster.agents[0].memory, runtime / "host-0")
-    agent = cluster.agent_daemon(0, folder)
-    try:
-        yield agent
-    finally:
-        agent.kill()
-        run(TENURE, "down", "--dir", folder)
-
-
-def complaints(cluster):
-    return " ".join(problem["what"] for problem in cluster.json("health", check=False)["problems"])
-
-
-def edit_config(cluster, change):
-    file = cluster.dir / "cluster.toml"
-    file.with_suffix(".new").write_text(change(file.read_text()))
-    file.with_suffix(".new").replace(file)
 
 
 def test_a_host_that_is_copied_with_its_memory_is_fenced_and_one_copy_carries_on(configure, tmp_path):

@@ -37,7 +37,7 @@ def prefix(request, tmp_path):
 
 
 def test_c_cpp_and_python_workers_use_the_installed_product(prefix, configure, tmp_path):
-    source = shutil.copytree(ROOT / "tests/cluster/outside", tmp_path / "outside")
+    source = shutil.copytree(ROOT / "tests/release/outside", tmp_path / "outside")
     run("cmake", "-G", "Ninja", "-S", source, "-B", source / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
     run("cmake", "--build", source / "build")
     cluster = configure()

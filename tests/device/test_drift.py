@@ -9,7 +9,7 @@ import pytest
 
 import tenure
 from harness import TENURE, Daemon, copy_live, run, wait_until
-from test_outage import has_problems
+from monitoring import has_problems
 from wiretap import Link
 
 

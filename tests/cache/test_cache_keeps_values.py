@@ -9,11 +9,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from keepers import ENTRY, LARGE, WRITING, first_block, freeze, index_of, restart_keeper, stop_keeper
-from values import MIB, spawn_user, value_of
 
 import tenure
 from harness import BLOCK, TENURE, wait_until
+from keepers import ENTRY, LARGE, WRITING, first_block, freeze, index_of, restart_keeper, stop_keeper
+from values import MIB, spawn_user, value_of
 from wiretap import *  # noqa: F403
 
 
