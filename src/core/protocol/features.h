@@ -1,0 +1,31 @@
+// What two peers may use beyond version 1 of the wire protocol. Each offers its own in the handshake, and a
+// link has those that both offered. See docs/formats/wire.md.
+#pragma once
+
+#include <cstdint>
+
+namespace tenure {
+
+// The number of a bit, which is never reused.
+enum class Feature : uint8_t {
+  kPackedFrames = 0,
+  kSweep = 1,
+  kQuorum = 2,
+  kWitnesses = 3,  // an agent shows the counts of its workers that have ended
+};
+
+struct Features {
+  uint16_t bits = 0;
+
+  constexpr bool has(Feature feature) const { return (bits >> static_cast<unsigned>(feature) & 1) != 0; }
+  constexpr Features with(Feature feature) const {
+    return {static_cast<uint16_t>(bits | 1U << static_cast<unsigned>(feature))};
+  }
+  constexpr Features shared_with(Features other) const { return {static_cast<uint16_t>(bits & other.bits)}; }
+  bool operator==(const Features&) const = default;
+};
+
+// What this build offers.
+inline constexpr Features kOwnFeatures = Features();
+
+}  // namespace tenure
