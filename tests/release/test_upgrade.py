@@ -47,7 +47,7 @@ def claim_all(worker):
 
 
 @pytest.mark.timeout(1800)  # the first to run may have to build the previous release
-@pytest.mark.parametrize("order", ["devices first", "agents first"])
+@pytest.mark.parametrize("order", ["devices before agents", "agents before devices"])
 def test_an_upgrade_loses_nothing(configure, transport, order):
     previous = build()
     with programs_of(previous):
@@ -64,10 +64,11 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
     incarnations = [host["incarnations"] for host in cluster.status()["hosts"]]
     busy.execute("import churn; load = churn.Churn(worker)")
 
-    daemons = cluster.devices + cluster.managers + cluster.agents
-    for daemon in daemons if order == "devices first" else reversed(daemons):
-        assert daemon.stop() == 0
-        start_upgraded(daemon)
+    rest = [[daemon] for daemon in cluster.devices + cluster.agents]
+    for together in [cluster.managers, *(rest if order == "devices before agents" else reversed(rest))]:
+        assert [daemon.stop() for daemon in together] == [0] * len(together)
+        for daemon in together:
+            start_upgraded(daemon)
         goal = busy.execute("result = load.claims()") + 20
         wait_until(lambda goal=goal: busy.execute("result = load.claims()") >= goal)
         assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
@@ -99,7 +100,7 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
 
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
-    old = build("ce9eb04")
+    old = build()
     cluster = configure(size="64MiB")
     cluster.devices[0].argv[0] = old / "bin" / "tenure"
     cluster.start()
@@ -116,7 +117,7 @@ def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_for_no_other(configure):
     cluster = configure().start()
-    with programs_of(build("ce9eb04")):
+    with programs_of(build()):
         late, bystander = cluster.spawn_worker(1), cluster.spawn_worker(1)
     fabric = tenure.Fabric(cluster.dir)
     cluster.connect(0).claim(4).give(1, "kv")
@@ -136,7 +137,7 @@ def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_fo
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstanding(configure):
     cluster = configure().start()
-    with programs_of(build("ce9eb04")):
+    with programs_of(build()):
         holder = cluster.spawn_worker(1)
     giver, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
     giver.claim(4).give(1, "kv")
@@ -151,7 +152,8 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
 # Building a second release takes minutes. The short tests open its samples in docs/formats.
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(
-    "release", ["ce9eb04", *(pytest.param(old, marks=pytest.mark.long) for old in ("6871616", "a4be0d3"))]
+    "release",
+    ["c1818ccc", *(pytest.param(old, marks=pytest.mark.long) for old in ("ce9eb04", "6871616", "a4be0d3"))],
 )
 def test_what_a_release_stored_opens(configure, release):
     """Its cluster.toml, keys, memory, log and policy, with no daemon or worker of its own left running."""
