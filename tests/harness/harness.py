@@ -28,6 +28,7 @@ sys.path.insert(0, str(BUILD / "python"))
 os.environ["PYTHONPATH"] = str(BUILD / "python")
 for name in ("TENURE_DIR", "TENURE_SOCKET"):  # a test must never reach a cluster that it did not start
     os.environ.pop(name, None)
+os.environ["TENURE_OVERCOMMIT"] = "1"  # many tests claim more than a machine has, and write little of it
 
 TROUBLE = re.compile(r"Sanitizer|runtime error:|terminate called|ended with status 13[2459]")
 CRASHES = {-signal.SIGILL, -signal.SIGABRT, -signal.SIGBUS, -signal.SIGSEGV}
@@ -325,6 +326,12 @@ class Cluster:
         parts = file.read_text().split(header)
         parts[index + 1] = "".join(f"{k} = {json.dumps(v)}\n" for k, v in values.items()) + parts[index + 1]
         file.write_text(header.join(parts))
+
+    def overcommit(self, allowed=True):
+        file = self.dir / "cluster.toml"
+        rest = re.sub(r"(?m)^overcommit = .*\n", "", file.read_text())
+        file.write_text(f"overcommit = {json.dumps(allowed)}\n{rest}")
+        return self
 
     def _setup(self):
         return [list(daemon.argv) for daemon in self.others], files_of(self.dir)

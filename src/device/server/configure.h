@@ -10,5 +10,6 @@ namespace tenure::server {
 PoolOptions options_for(const cluster::Config& config, unsigned index);
 
 uint64_t memory_budget_for(const cluster::Config& config, unsigned index);
+bool overcommits(const cluster::Config& config, unsigned index);
 
 }  // namespace tenure::server
