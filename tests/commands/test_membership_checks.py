@@ -324,7 +324,7 @@ def test_a_budget_that_falls_below_what_is_used_loses_nothing(configure):
     worker = cluster.connect(0)
     claim, fresh = worker.claim(8), worker.claim(1)
     claim.write(0, b"kept" * (2 * BLOCK), timeout=60)
-    cluster.set_config("device", 0, memory_budget="4MiB")
+    cluster.overcommit().set_config("device", 0, memory_budget="4MiB")
     wait_until(lambda: cluster.status()["devices"][0]["backing_budget"] == 2 * BLOCK)
     with pytest.raises(tenure.Unavailable):
         fresh.write(0, b"x" * BLOCK, timeout=30)

@@ -172,6 +172,7 @@ def test_with_backing_memory_used_up_only_new_stores_fail(configure, transport, 
     with small_disk(tmp_path / "memory", "256m") as disk:
         setting = {"memory_budget": "200MiB"} if limit == "budget" else {"memory": str(disk / "memory")}
         cluster.set_config("device", 0, threads=2, **setting)
+        cluster.overcommit()
         load = Load(cluster.start(), 1)
         hog = cluster.connect(0).claim(200)
         data = os.urandom(BLOCK)

@@ -45,7 +45,7 @@ class WideStage(Stage):
 
     def lay_routes(self):
         for index in range(len(self.cluster.devices) if self.budget else 0):
-            self.cluster.set_config("device", index, memory_budget=self.budget * BLOCK)
+            self.cluster.overcommit().set_config("device", index, memory_budget=self.budget * BLOCK)
             self.tape.note("budget", device=index, blocks=self.budget)
         return super().lay_routes() + [f"{front}:{back}" for front, back in self.spare_routes]
 

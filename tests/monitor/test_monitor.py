@@ -139,6 +139,7 @@ def test_a_slow_reclaim_raises_its_alert(configure):
 def test_a_full_pool_short_memory_and_a_dead_host_raise_their_alerts(configure):
     cluster = configure(size="64MiB")
     cluster.set_config("device", 0, memory_budget="16MiB")
+    cluster.overcommit()
     worker = cluster.start().connect(0)
     prometheus = Prometheus(cluster)
     prometheus.expect('tenure_worker_refusals_total{reason="full"}', 0)

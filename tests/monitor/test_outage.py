@@ -53,6 +53,7 @@ def test_stalled_managers_and_a_stalled_host_are_shown(configure):
 def test_dead_devices_and_short_backing_memory_are_shown_but_a_full_pool_is_healthy(configure):
     cluster = configure(size="64MiB")
     cluster.set_config("device", 0, memory_budget="16MiB")
+    cluster.overcommit()
     assert problems(cluster) == {("device-unreachable", "Device 0")}
     claim = cluster.start().connect(0).claim(blocks=32)
     assert cluster.status()["free"] == 0

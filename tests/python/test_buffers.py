@@ -165,6 +165,7 @@ def test_release_blocks_takes_a_range_of_any_length(worker):
 def test_unavailable_says_whether_memory_was_short(configure):
     cluster = configure(transport="tcp")
     cluster.set_config("device", 0, memory_budget="8MiB")
+    cluster.overcommit()
     worker = cluster.start().connect()
     claim = worker.claim(16)
     with pytest.raises(tenure.Unavailable) as short:

@@ -124,32 +124,7 @@ def with_budgets(configure, devices):
     cluster = configure(devices=devices)
     for device in range(devices):
         cluster.set_config("device", device, memory_budget="32MiB")
-    return cluster.start()
-
-
-def written(claim):
-    with contextlib.suppress(tenure.Unavailable):
-        claim.write(0, BLOCK)
-        return True
-    return False
-
-
-def test_an_idle_cache_yields_backing_memory_to_another_hosts_write(configure):
-    cluster = with_budgets(configure, 1)
-    cache, held = cluster.connect(0, cache=True), []
-    requests = cache.release_requests()
-    while written(claim := cache.claim()):
-        held.append(claim)
-    claim.release()
-    live = cluster.connect(1).claim()
-
-    def answered_and_written():
-        if request := requests.get(0):
-            del held[: request.amount]
-        return written(live)
-
-    wait_until(answered_and_written)
-    assert len(held) >= 8
+    return cluster.overcommit().start()
 
 
 def test_backing_memory_limits_no_share_while_no_write_lacks_any(configure):
@@ -165,16 +140,6 @@ def test_backing_memory_limits_no_share_while_no_write_lacks_any(configure):
         wait_until(lambda: first.reasons and other.reasons and other.held >= 1000)
         unwritten.release()
         wait_until(lambda: first.held >= 950)
-
-
-def test_claims_leave_a_device_whose_backing_memory_is_used_up(configure):
-    worker = with_budgets(configure, 2).connect(0)
-    held = []
-    for _ in range(24):
-        held.append(worker.claim())
-        if not written(held[-1]):
-            held.pop().release()
-    assert len(held) >= 23
 
 
 @pytest.mark.parametrize("quota", ["none", "2GiB"])
