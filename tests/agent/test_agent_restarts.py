@@ -6,11 +6,13 @@ import os
 import resource
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 from test_agent import dial, query
 
+import tenure
 from faults import SILENCE, dead, paused, settles_at
 from harness import TENURE, run, wait_until
 from machines import complaints, edit_config, second_machine
@@ -244,3 +246,42 @@ def test_silent_connections_do_not_shut_a_device(configure):
         for _ in range(400):
             stack.enter_context(socket.create_connection((host, int(port))))
         assert cluster.connect(0, timeout=3).claim(1, timeout=3).release()
+
+
+def test_connect_keeps_a_ticket_that_a_restarted_agents_first_grant_does_not_repeat(configure):
+    cluster = configure(devices=2).start()
+    with dial(cluster) as agent, socket.socket(socket.AF_UNIX, agent.type) as stand_in:
+        join(agent)
+        text, (lock,), _, _ = socket.recv_fds(agent, 4096, 1)
+        with open(lock, "wb") as file, ThreadPoolExecutor() as threads:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            join(agent, json.loads(text)["use"])
+            while "credential" not in (grant := json.loads(agent.recv(65536)))["devices"][1]:
+                pass
+            stand_in.bind(str(cluster.runtime / "stand-in"))
+            stand_in.listen()
+            joining = threads.submit(tenure.connect, socket=cluster.runtime / "stand-in", timeout=60)
+            with stand_in.accept()[0] as peer:
+                for ticket in grant["devices"]:
+                    ticket.pop("credential", None)
+                    peer.send(json.dumps(grant).encode())
+                with joining.result() as worker:
+                    assert worker.claim(1, timeout=60).release()
+
+
+def test_a_connect_and_a_rejoin_outlast_restarts_of_an_agent_that_reaches_no_device(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "60s")
+    fenced, agent = cluster.connect(0), cluster.agents[0]
+    agent.kill()
+    cluster.tenure("fence", 0)
+    with ThreadPoolExecutor() as threads:
+        with paused(*cluster.devices):
+            rejoining = threads.submit(fenced.claim, 1, timeout=60)
+            joining = threads.submit(lambda: cluster.connect(0, timeout=60).claim(1, timeout=60))
+            for starts in (2, 3, 4):
+                agent.restart()
+                wait_until(lambda starts=starts: agent.said().count("is running") == starts)
+                wait_until(lambda: sum("answer" in each for each in query(cluster, "ping")["workers"]) == 2)
+        assert rejoining.result().release()
+        assert joining.result().release()

@@ -2,13 +2,14 @@
 
 import contextlib
 import shutil
+import sys
 import time
 
 import pytest
 
 import tenure
 from faults import claim_when_free, dead, paused, settles_at
-from harness import copy_live, wait_until
+from harness import copy_live, run, wait_until
 from machines import complaints, edit_config, second_machine
 from snapshots import Snapshot
 
@@ -174,3 +175,29 @@ def test_a_device_that_is_put_back_at_another_address_becomes_a_new_one(configur
         )
         time.sleep(2)  # the agents follow the file
     wait_until(lambda: "put back to an older state" in device.said(), timeout=15)
+
+
+# _Fork runs no handlers, as a raw clone does not.
+CLONE = """
+import ctypes, os, sys, tenure
+worker = tenure.connect(sys.argv[1], head=0)
+reserve = worker.reserve(64)
+copy = ctypes.PyDLL(None)._Fork()
+if not copy:
+    try:
+        os.write(1, b"took %d\\n" % reserve.take().blocks[0])
+    except tenure.Unavailable as error:
+        os.write(1, f"{error}\\n".encode())
+    os._exit(0)
+os.waitpid(copy, 0)
+with worker, reserve.take() as claim:
+    claim.write(0, b"the original's")
+    print(claim.read(0, 14).decode())
+"""
+
+
+@pytest.mark.release_only
+def test_a_cloned_process_takes_nothing_from_its_originals_reserve(one_cluster):
+    copy, original = run(sys.executable, "-c", CLONE, one_cluster.dir).stdout.splitlines()
+    assert "belongs to the parent process" in copy
+    assert original == "the original's"

@@ -1,34 +1,14 @@
 """Open bugs in copied and doubled machines. Each test asks for the right behaviour, and so fails."""
 
 import contextlib
-import sys
 
 import pytest
 
 import tenure
 from faults import claim_when_free
-from harness import run
 from snapshots import lost_past
 
 pytestmark = pytest.mark.release_only
-
-# _Fork runs no handlers, so the library can no more tell than in a copy of a virtual machine.
-CLONE = """
-import ctypes, os, sys, tenure
-reserve = tenure.connect(sys.argv[1], head=0).reserve(64)
-copy = ctypes.PyDLL(None)._Fork()
-os.write(1, b"%d\\n" % reserve.take().blocks[0])
-if copy:
-    os.waitpid(copy, 0)
-os._exit(0)
-"""
-
-
-@pytest.mark.xfail(reason="a take asks nobody, and both copies have the same memory", raises=AssertionError)
-def test_the_two_copies_of_a_cloned_worker_take_different_blocks(configure):
-    cluster = configure(transport="tcp").start()
-    first, second = run(sys.executable, "-c", CLONE, cluster.dir).stdout.split()
-    assert first != second
 
 
 @pytest.mark.xfail(reason="a mark from the lost past ends the memory, however late", raises=tenure.Fenced)

@@ -1,6 +1,6 @@
 #include "client/cache/call.h"
 
-#include <unistd.h>
+#include "core/base/owning_process.h"
 
 namespace tenure::cache {
 
@@ -15,14 +15,14 @@ bool Call::is_interrupted() {
 void Call::call_back(const std::function<void()>& callback) {
   // That code may switch to another greenlet, which takes over this stack's addresses.
   Call* const call = std::exchange(innermost_, nullptr);
-  const pid_t process = getpid();
+  const OwningProcess process;
   try {
     callback();
   } catch (...) {
     if (call != nullptr && !std::exchange(call->interrupted_, true)) call->thrown_ = std::current_exception();
   }
   innermost_ = call;
-  if (call != nullptr && getpid() != process) throw Forked();
+  if (call != nullptr && !process.is_this()) throw Forked();
 }
 
 }  // namespace tenure::cache

@@ -18,24 +18,27 @@ constexpr Duration kReplyCheck = 10ms;  // another thread may take the reply tha
 constexpr size_t kMostCapacities = (net::kMaxMessageBytes - sizeof(KeeperRequest)) / sizeof(StatedCapacity);
 
 struct Accesses {
+  const OwningProcess process;
+  const Accesses* inherited = nullptr;  // kept within reach, or it would count as a leak
   Mutex mutex;
   std::map<std::filesystem::path, std::weak_ptr<HostAccess>> by_socket ABSL_GUARDED_BY(mutex);
 };
 
-// Never destroyed, since a Cache may be used until the process ends. A forked child starts with none, and
-// allocates nothing for that: another thread may have held the allocator's lock.
-Accesses* accesses = new Accesses;
-std::atomic<unsigned> forks = 0;
-[[maybe_unused]] const int kWatchingForks = pthread_atfork(nullptr, nullptr, [] {
-  ++forks;
-  std::construct_at(accesses);
-});
+// Never destroyed, since a Cache may be used until the process ends. A forked child starts with none.
+Accesses& own_accesses() {
+  static std::atomic<Accesses*> latest = nullptr;
+  Accesses* found = latest;
+  if (found != nullptr && found->process.is_this()) return *found;
+  auto own = std::make_unique<Accesses>();
+  own->inherited = found;
+  return latest.compare_exchange_strong(found, own.get()) ? *own.release() : *found;
+}
 
 }  // namespace
 
 std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_socket,
                                            const CacheOptions& options) {
-  Accesses& all = *accesses;
+  Accesses& all = own_accesses();
   const MutexLock lock(all.mutex);
   std::shared_ptr<HostAccess> access = all.by_socket[agent_socket].lock();
   if (!access) {
@@ -51,8 +54,7 @@ std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_so
 HostAccess::HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command)
     : agent_socket_(std::move(agent_socket)),
       keeper_command_(std::move(keeper_command)),
-      interrupted_([this] { return stopping_ || Call::is_interrupted(); }),
-      forks_at_birth_(forks) {}
+      interrupted_([this] { return stopping_ || Call::is_interrupted(); }) {}
 
 HostAccess::~HostAccess() {
   {
@@ -63,8 +65,6 @@ HostAccess::~HostAccess() {
   if (thread_.joinable()) thread_.join();
   if (worker_) worker_->close(1s);  // an exit should not wait for a dead device; the agent cleans up
 }
-
-bool HostAccess::is_inherited() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
 
 void HostAccess::join(const CacheOptions& options, Duration patience) {
   {

@@ -12,6 +12,7 @@
 #include "client/cache/index.h"
 #include "client/cache/keeper_link.h"
 #include "core/base/mutex.h"
+#include "core/base/owning_process.h"
 #include "tenure/cache.h"
 
 namespace tenure::cache {
@@ -42,7 +43,7 @@ class HostAccess {
   ~HostAccess();
 
   // In a forked child nothing else may be called.
-  bool is_inherited() const;
+  bool is_inherited() const { return !process_.is_this(); }
   // For each Cache. The first one's join waits for a keeper and a slot, each for `patience` at most. Leaving
   // waits for neither.
   void join(const CacheOptions& options, Duration patience);
@@ -79,7 +80,7 @@ class HostAccess {
   const std::filesystem::path agent_socket_;
   const std::vector<std::string> keeper_command_;
   const Interrupted interrupted_;
-  const unsigned forks_at_birth_;
+  const OwningProcess process_;
   std::recursive_mutex first_join_;  // a signal handler may open a cache during it
   bool join_begun_ = false;          // under first_join_
   std::atomic<bool> stopping_ = false;

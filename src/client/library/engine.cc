@@ -1,9 +1,6 @@
 #include "client/library/engine.h"
 
 #include <fmt/core.h>
-#include <pthread.h>
-
-#include <atomic>
 
 #include "client/library/report.h"
 
@@ -14,18 +11,10 @@ constexpr Duration kInterruptCheck = 100ms;
 // How long the first grant is awaited from the devices that are slower than the quickest.
 constexpr Duration kStragglers = 200ms;
 
-std::atomic<unsigned> forks{0};
-[[maybe_unused]] const int kCountingForks = pthread_atfork(nullptr, nullptr, [] { ++forks; });
-
-size_t credentials_in(const Grant& grant) {
-  return std::ranges::count_if(grant.devices,
-                               [](const Ticket& ticket) { return ticket.credential.has_value(); });
-}
-
 }  // namespace
 
 Engine::Engine(const ConnectOptions& options)
-    : forks_at_birth_(forks), interrupted_(options.interrupted), core_(shared_loop_.loop, options.cache) {}
+    : interrupted_(options.interrupted), core_(shared_loop_.loop, options.cache) {}
 
 std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
   // A forked child leaks it, because closing the epoll set that they share would stop the parent's events.
@@ -40,25 +29,24 @@ std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
 }
 
 void Engine::begin_joining(const ConnectOptions& options, const std::filesystem::path& socket) {
-  const auto give_up_after = [this](Duration delay) {
-    return shared_loop_.loop.after(delay, [this] {
-      shared_loop_.mutex.assume_held();
-      shared_loop_.finish(joined_);
-    });
-  };
   agent::AgentLink::Events events;
-  events.granted = [this, give_up_after](const Grant& grant) {
+  events.granted = [this](const Grant& grant) {
     shared_loop_.mutex.assume_held();
-    const bool first = credentials_in(core_.router().grant()) == 0;
+    const worker::Router& router = core_.router();
+    const bool first = router.live().none();
     core_.update(grant);
     report_losses();
     if (joined_.done()) return;
     join_obstacle_ = explain(core_.obstacle());
-    const size_t removed = std::ranges::count_if(grant.devices, &Ticket::removed);
-    if (credentials_in(grant) + removed == grant.devices.size() || core_.obstacle() == Status::kBanned) {
+    // It goes by tenancies, since the grants of an agent that has just restarted repeat no credential.
+    if (router.live() == router.serving() || core_.obstacle() == Status::kBanned) {
       shared_loop_.finish(joined_);
+    } else if (first) {
+      stragglers_ = shared_loop_.loop.after(kStragglers, [this] {
+        shared_loop_.mutex.assume_held();
+        if (core_.router().live().any()) shared_loop_.finish(joined_);
+      });
     }
-    if (first && credentials_in(grant) > 0) join_deadline_ = give_up_after(kStragglers);
   };
   events.rung = [this](DeviceIndex device) {
     shared_loop_.mutex.assume_held();
@@ -75,7 +63,10 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
     return report(topic, core_, counts_);
   };
 
-  join_deadline_ = give_up_after(checked_timeout(options.timeout));
+  join_deadline_ = shared_loop_.loop.after(checked_timeout(options.timeout), [this] {
+    shared_loop_.mutex.assume_held();
+    shared_loop_.finish(joined_);
+  });
   agent_.emplace(shared_loop_.loop, socket, options.name, std::move(events));
 }
 
@@ -101,7 +92,8 @@ void Engine::await_first_grant(const ConnectOptions& options) {
   if (const Wait wait = perform(joined_); wait.thrown) std::rethrow_exception(wait.thrown);
   const MutexLock lock(shared_loop_.mutex);
   join_deadline_ = {};
-  if (credentials_in(core_.router().grant()) > 0) return;
+  stragglers_ = {};
+  if (core_.router().live().any()) return;
   if (core_.obstacle() == Status::kBanned) worker::fenced(FenceCause::kBan).raise();
   unavailable(fmt::format("cannot join the agent at {}: {}", socket.string(), join_obstacle_)).raise();
 }
@@ -130,8 +122,6 @@ void Engine::close(Timeout timeout, bool interruptible) {
   shared_loop_.stop();
   if (wait.thrown) std::rethrow_exception(wait.thrown);
 }
-
-bool Engine::inert() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
 
 void Engine::check_process() const {
   if (inert()) {

@@ -8,6 +8,7 @@
 #include "client/library/cancellation.h"
 #include "client/library/shared_loop.h"
 #include "client/worker/worker_core.h"
+#include "core/base/owning_process.h"
 #include "tenure/tenure.h"
 
 namespace tenure::library {
@@ -21,7 +22,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
 
   // Whether this is a forked child of the process that joined. Nothing here may then be touched, not even the
   // lock.
-  bool inert() const;
+  bool inert() const { return !process_.is_this(); }
 
   // `begin(core, time_left, done)` starts the operation, perhaps on another thread. It returns a Cancel
   // unless the operation may simply be left to finish.
@@ -230,7 +231,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   void report_losses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
   void await_first_grant(const ConnectOptions& options);
 
-  const unsigned forks_at_birth_;
+  const OwningProcess process_;
   const std::function<bool()> interrupted_;
   SharedLoop shared_loop_{core_};
   worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
@@ -243,6 +244,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   SharedLoop::BlockingCall closed_{closed_flag_};
   std::string join_obstacle_ ABSL_GUARDED_BY(shared_loop_.mutex) = "no answer";
   Runtime::Timer join_deadline_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  Runtime::Timer stragglers_ ABSL_GUARDED_BY(shared_loop_.mutex);
   bool closing_ ABSL_GUARDED_BY(shared_loop_.mutex) = false;
   std::optional<agent::AgentLink> agent_ ABSL_GUARDED_BY(shared_loop_.mutex);
 };
