@@ -56,6 +56,7 @@ class TestPool : public Runtime {
   Duration spacing{};                       // the least time between two requests of one link
   Duration per_byte{};                      // of a request, on top of that
   uint64_t bytes_loaded = 0;
+  Features features = kOwnFeatures;  // of the links that open from now on
   // Asked after each request has run. True: its link passes nothing more.
   std::function<bool()> loses_reply = [] { return false; };
 
@@ -91,6 +92,7 @@ class TestPool : public Runtime {
         observer_.on_reply({reply.status(), reply.header().cause, reply.header().now, reply.payload()});
       });
     }
+    Features features() const override { return pool_.features; }
     uint64_t progress() const override {
       return pool_.now() < sent_at_ ? pool_.now().time_since_epoch().count() : 0;
     }

@@ -38,9 +38,9 @@ Bytes feed(Handshake& side, ByteView bytes) {
 
 // Two sides, and whoever sits between them.
 struct Talk {
-  Talk(bool client_encrypts, bool device_encrypts)
+  Talk(bool client_encrypts, bool device_encrypts, Features device_offer = {})
       : client({kWorker, key_of(filled(1), kWorker)}, client_encrypts, filled(2)),
-        device(filled(1), device_encrypts, filled(3)) {}
+        device(filled(1), device_encrypts, filled(3), device_offer) {}
 
   // Flips the lowest bit of the byte that passes at position `tamper`.
   void run(size_t tamper = SIZE_MAX) {
@@ -111,6 +111,27 @@ TEST(Handshake, CarriesAGreetingAndAWelcomeThatCannotBeChangedEither) {
     EXPECT_EQ(talk.device.greeting().last, (LastLink{kToken, 3}));
     EXPECT_EQ(talk.client.welcome().token, kToken);
   }
+}
+
+TEST(Handshake, ALinkHasWhatBothSidesOffer) {
+  Talk talk(false, false, {0x8006});
+  talk.client.greet({}, {0x8003});
+  talk.run();
+  ASSERT_TRUE(talk.opened());
+  EXPECT_EQ(talk.client.features(), Features{0x8002});
+  EXPECT_EQ(talk.device.features(), Features{0x8002});
+}
+
+TEST(Handshake, TheRandomBytesOfANonceAreNoOffer) {
+  Key nonce = filled(0xff);
+  std::ranges::copy(kGreets, nonce.begin());
+  ClientHandshake client({kWorker, key_of(filled(1), kWorker)}, false, nonce);
+  DeviceHandshake device(filled(1), false, filled(3), {0xffff});
+  feed(device, feed(client, feed(device, client.hello())));
+  feed(client, device.conclude(kWelcome));
+  ASSERT_EQ(client.outcome().status, Status::kOk);
+  EXPECT_EQ(client.features(), Features());
+  EXPECT_EQ(device.features(), Features());
 }
 
 TEST(Handshake, AnOlderDeviceIsSentNoGreeting) {
