@@ -1,6 +1,7 @@
 # The usual jobs. `make help` lists them; CMake does the building.
 
 FLAVOR ?= release
+FLAVORS ?= $(FLAVOR)
 JOBS ?= $(shell nproc)
 PYTHON ?= /usr/bin/python3
 PYTEST_ARGS ?=
@@ -19,20 +20,14 @@ $(error FLAVOR is one of release, narrow, asan, tsan and fuzz)
 endif
 BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
 
-# Python is not built with the sanitizers, so it must load their run time first; and it leaks by design.
-library = $(shell g++ -print-file-name=$(1))
-python_asan = LD_PRELOAD=$(call library,libasan.so):$(call library,libstdc++.so) LSAN_OPTIONS=detect_leaks=0
-python_tsan = LD_PRELOAD=$(call library,libtsan.so) \
-	TSAN_OPTIONS="die_after_fork=0 halt_on_error=1 suppressions='$(CURDIR)/tests/tsan.supp'"
+export PYTHON
 export UBSAN_OPTIONS := print_stacktrace=1
 
-# Tests send SIGINT, which a shell's background jobs would ignore. Each keeps several processes busy.
-pytest = env --default-signal=INT TENURE_BUILD="$(CURDIR)/$(BUILD)" $(python_$(FLAVOR)) \
-	$(PYTHON) -m pytest -q -p no:cacheprovider -n $$(( $(JOBS) / 2 + 1 ))
+run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','\'',$(PYTEST_ARGS))' $(FLAVORS)
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
 .PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
-	previous format package clean help
+	each-flavor previous format package clean help
 
 all: configure ## Build the programs into build/bin, and the Python package into build/python
 	cmake --build $(BUILD) -j $(JOBS) --target product
@@ -45,21 +40,24 @@ configure:
 	cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
 		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DPython3_EXECUTABLE=$(PYTHON) $(cmake_$(FLAVOR))
 
-test: ## Run the tests. FLAVOR=asan, tsan or narrow runs them on such a build
-	$(MAKE) --no-print-directory -j1 --keep-going test-unit test-cluster
+test: each-flavor previous ## Run the tests. FLAVORS="asan tsan narrow" runs them on such builds
+	$(run_tests)
 
-test-unit: everything ## Only the unit tests, the model and the simulation
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error --label-exclude long
+test-unit: each-flavor ## Only the unit tests, the model and the simulation
+	$(run_tests) --only unit
 
-previous: ## Build the previous release, for the upgrade test
-	scripts/build-previous
+test-cluster: each-flavor previous ## Only the tests on real processes
+	$(run_tests) --only cluster
 
-test-cluster: everything ## Only the tests on real processes
-	$(pytest) $(if $(filter-out release,$(FLAVOR)),-m "not long and not release_only") $(PYTEST_ARGS)
+each-flavor:
+	for flavor in $(FLAVORS); do $(MAKE) --no-print-directory everything FLAVOR=$$flavor || exit; done
+
+previous: ## Build the previous release for the upgrade tests, if git has it
+	scripts/build-previous || [ $$? = 3 ]
 
 test-long: everything ## The long forms of the model, the simulation and the fault tests
 	ctest --test-dir $(BUILD) --output-on-failure --label-regex long
-	$(pytest) -m long --timeout=0 $(PYTEST_ARGS)
+	scripts/pytest $(FLAVOR) -n $$(( $(JOBS) / 2 + 1 )) -m long --timeout=0 $(PYTEST_ARGS)
 
 soak: all ## 30 minutes of random faults under full load, audited
 	$(BUILD)/bin/tenure-bench workloads/soak.toml
