@@ -91,6 +91,10 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
     if (next_miss < misses.size() / sizeof(Miss) && read_as<Miss>(misses, next_miss).index == index) {
       const auto miss = read_as<Miss>(misses, next_miss++);
       if (!layout_.table.contains(cas.address)) continue;
+      // An add that has lost a block to a claim goes no further.
+      Making* offer =
+          offer_awaiting(caller.identity, Block{} + layout_.table.index_of(cas.address), Word(cas.desired));
+      if (offer != nullptr && !offer->by_worker) offer->to_come = 0;
       if (miss.seen == cas.desired) {
         scheduler_.count("CASes that had won before");
       } else if (Word(cas.expect).owner().state() == BlockState::kOffered && !Word(cas.desired).is_free()) {
@@ -167,9 +171,12 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after,
   if (loser != nullptr) --loser->blocks;
   if (gainer != nullptr) {
     ++gainer->blocks;
-    const Gain first = before.is_free() ? Gain::kFreeBlock : Gain::kGift;
-    on_gain(after.owner().head(),
-            continues_an_offer(block, after, who.role == Role::kWorker) ? Gain::kPledged : first);
+    Gain gain = before.is_free() ? Gain::kFreeBlock : Gain::kGift;
+    if (Making* offer = offer_awaiting(who, block, after)) {
+      if (offer->to_come > 0) gain = Gain::kPledged;
+      offer->to_come = (offer->to_come > 0 ? offer->to_come : offer->items.size()) - 1;
+    }
+    on_gain(after.owner().head(), gain);
   }
 }
 
@@ -184,20 +191,15 @@ void Witness::note_body(const Identity& who, ByteView request) {
              read_all<offers::Item>(body.subspan(sizeof terms, terms.count * sizeof(offers::Item)))});
 }
 
-// Only a gift counts whole here: two managers' records may list one word, so it is not known whose has begun.
-bool Witness::continues_an_offer(Block block, Word offered, bool by_worker) {
-  const auto is_it = [&](offers::Item item) {
-    return item.block == block && item.generation == offered.generation();
-  };
-  bool continues = false;
+// Two managers' records may list one word. It then counts for the first that awaits it.
+Witness::Making* Witness::offer_awaiting(const Identity& who, Block block, Word offered) {
   for (auto& [record, offer] : making_) {
-    if (offer.offeree != offered.owner() || offer.by_worker != by_worker) continue;
-    const auto item = std::ranges::find_if(offer.items, is_it);
-    if (item == offer.items.end()) continue;
-    if (by_worker) offer.to_come = offer.items.end() - item - 1;
-    continues |= item != offer.items.begin();
+    if (offer.offeree != offered.owner() || offer.by_worker != (who.role == Role::kWorker)) continue;
+    const offers::Item next =
+        offer.to_come == 0 ? offer.items.front() : offer.items.rbegin()[offer.to_come - 1];
+    if (next.block == block && next.generation == offered.generation()) return &offer;
   }
-  return continues;
+  return nullptr;
 }
 
 Witness::Tenancy* Witness::tenancy_named(Owner owner) {

@@ -110,7 +110,7 @@ class Witness {
     Owner offeree;
     bool by_worker = false;
     std::vector<offers::Item> items;
-    BlockCount to_come = 0;  // of a worker's, once it has begun
+    uint32_t to_come = 0;  // once it has begun
   };
 
   // A grant may reach its caller after a fence, when a later tenancy of that process has won the block again.
@@ -125,7 +125,7 @@ class Witness {
   void cases(const Caller& caller, ByteView request, ByteView misses);
   void change(const Caller& caller, Block block, Word before, Word after, bool chained);
   void note_body(const Identity& who, ByteView request);
-  bool continues_an_offer(Block block, Word offered, bool by_worker);
+  Making* offer_awaiting(const Identity& who, Block block, Word offered);
   void attach(const Identity& agent, Incarnation incarnation);
   void fence(Head head, Incarnation incarnation, FenceCause cause);
   void fence_slot(Identity who, const SlotCommand& command);
