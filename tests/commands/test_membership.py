@@ -209,3 +209,9 @@ def test_a_change_that_is_refused_changes_nothing(configure):
         assert done.returncode == (1 if complaint in ("device 0", "does not answer") else 2)
         assert complaint in done.stderr
     assert files_of(cluster.dir) == before
+
+
+@pytest.mark.parametrize(("managers", "advised"), [("a", True), ("a,b", True), ("a,b,c", False)])
+def test_init_advises_three_managers(tmp_path, managers, advised):
+    shape = ["--size=2G", "--device", "pool", "--manager", managers, "--host", "gpu"]
+    assert ("Three managers" in run(TENURE, "init", "--dir", tmp_path / "rack", *shape).stdout) == advised

@@ -292,3 +292,9 @@ def test_a_reader_that_locks_the_folder_does_not_keep_up_from_starting(configure
     finally:
         os.close(folder)
     assert done.returncode == 0, done.stderr
+
+
+def test_a_new_cluster_has_three_managers_and_an_existing_one_keeps_its_count(configure, tmp_path):
+    assert configure(managers=2).json("up", "--detach")["managers"] == 2
+    made = run(TENURE, "up", "--configure-only", "--dir", tmp_path / "new")
+    assert "managers 3" in made.stdout
