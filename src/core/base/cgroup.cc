@@ -1,9 +1,45 @@
 #include "core/base/cgroup.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <cmath>
 #include <fstream>
 
 namespace tenure {
+namespace {
+
+uint64_t number_in(const std::filesystem::path& file, uint64_t otherwise) {
+  uint64_t number = 0;
+  return std::ifstream(file) >> number ? number : otherwise;
+}
+
+uint64_t limit_of(const std::filesystem::path& group, MemoryLimit kind) {
+  const auto limit = [&](const char* name) { return number_in(group / name, kNoMemoryLimit); };
+  const uint64_t hard = std::min(limit("memory.max"), limit("memory.limit_in_bytes"));
+  return kind == MemoryLimit::kHard ? hard : std::min(hard, limit("memory.high"));
+}
+
+// Without the caches that the kernel drops when it needs room.
+uint64_t use_of(const std::filesystem::path& group) {
+  const bool is_old = exists(group / "memory.usage_in_bytes");
+  const std::string prefix = is_old ? "total_" : "";
+  uint64_t used = number_in(group / (is_old ? "memory.usage_in_bytes" : "memory.current"), 0);
+  std::ifstream counts(group / "memory.stat");
+  uint64_t bytes = 0;
+  for (std::string name; counts >> name >> bytes;) {
+    if (name == prefix + "active_file" || name == prefix + "inactive_file" || name == "slab_reclaimable")
+      used -= std::min(used, bytes);
+  }
+  return used;
+}
+
+// For buffers, and for what is taken before anyone looks again.
+uint64_t margin_below(uint64_t limit) {
+  return std::max(limit / 64, std::min<uint64_t>(limit / 16, 64 << 20));
+}
+
+}  // namespace
 
 // Each line of /proc/self/cgroup is "id:controllers:path", and version 2 names no controllers. A container
 // may see only the end of that path, mounted as the top, and so every level is listed.
@@ -34,6 +70,27 @@ double cpu_quota(const std::filesystem::path& root) {
     if (quota > 0 && period > 0) least = std::min(least, static_cast<double>(quota) / period);
   }
   return least;
+}
+
+uint64_t memory_limit(MemoryLimit kind, const std::filesystem::path& root) {
+  uint64_t least = kNoMemoryLimit;
+  for (const std::filesystem::path& group : cgroups_of("memory", root))
+    least = std::min(least, limit_of(group, kind));
+  return least;
+}
+
+uint64_t memory_left(MemoryLimit kind, uint64_t own, const std::filesystem::path& root) {
+  uint64_t least = kNoMemoryLimit;
+  for (const std::filesystem::path& group : cgroups_of("memory", root)) {
+    if (const uint64_t limit = limit_of(group, kind); limit < kNoMemoryLimit)
+      least = std::min(least, limit - std::min(limit, std::max(use_of(group), own) + margin_below(limit)));
+  }
+  return least;
+}
+
+bool counts_against_limits(const std::filesystem::path& file) {
+  struct statfs status {};
+  return statfs(file.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
 }  // namespace tenure

@@ -13,6 +13,7 @@ static_assert(kChunkPages == 64);
 // Memory that has lain ready for a whole period goes back to the system.
 constexpr Duration kPeriod = 3s;
 constexpr uint64_t kChunksPerRefill = 16;  // for each thread
+constexpr uint64_t kChunksPerLook = 32;
 
 constexpr size_t kPagesPerBatch = 64;
 // Serving while counting needs all of the last server's memory mapped at once.
@@ -42,7 +43,7 @@ Arena::Arena(const Memory& memory, FileRange range, Limits limits)
       windows_(range.bytes / FilePlan::kWindowBytes),
       counted_(raw(counted_end_)),
       swept_(Chunk{limits.spared / kChunkBytes}),
-      room_(memory.room(limits.last.resident)),
+      room_(find_room(limits.last.resident)),
       used_(static_cast<int64_t>(limits.last.used)),
       resident_chunks_(static_cast<int64_t>(limits.last.resident / kChunkBytes)) {
   const MutexLock vacancy(vacancy_lock_);
@@ -109,7 +110,7 @@ bool Arena::sweep() {
   while (last < counted_end_ && !is_mapped(last)) last = last + kWindowChunks;
   vacate(unused, last);
   swept_ = last;
-  if (last == counted_end_) room_ = memory_.room(backing().resident);
+  if (last == counted_end_) room_ = find_room(backing().resident);
   return true;
 }
 
@@ -238,8 +239,26 @@ bool Arena::grow_for(Kind kind) {
   return grow();
 }
 
-bool Arena::grow() {
+uint64_t Arena::memory_left(uint64_t resident) const {
+  return limits_.memory_left ? limits_.memory_left(resident) : INT64_MAX;
+}
+
+uint64_t Arena::find_room(uint64_t resident) const {
+  return std::min(memory_.room(resident), resident + memory_left(resident));
+}
+
+// One look serves for several chunks, but for only a small part of what is left, which other devices take
+// too.
+bool Arena::may_take_a_chunk() {
   if (limits_.is_for_data && memory_.room_for_data() < kChunkBytes) return false;
+  if (safe_chunks_-- > 0) return true;
+  const uint64_t chunks = memory_left(backing().resident) / kChunkBytes;
+  safe_chunks_ = static_cast<int64_t>(std::min(chunks / kChunksPerLook, kChunksPerLook));
+  return chunks > 0;
+}
+
+bool Arena::grow() {
+  if (!may_take_a_chunk()) return false;
   Chunk chunk{};
   {
     const MutexLock vacancy(vacancy_lock_);
@@ -321,7 +340,7 @@ bool Arena::balance(DeviceTime now) {
   const bool period_is_over = now >= period_end_;
   if (period_is_over) {
     period_end_ = now + kPeriod;
-    room_ = memory_.room(backing().resident);
+    room_ = find_room(backing().resident);
   }
   const uint64_t goal = ready_goal();
   std::optional<Chunk> idle;

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -31,6 +32,8 @@ class Arena {
     Backing last{};                     // the last server's figures, which stand until the count ends
     bool unmaps = true;
     bool is_for_data = false;  // so it stops short of filling the file system
+    // How many more bytes the process can take without being killed, given those that are resident here.
+    std::function<uint64_t(uint64_t)> memory_left{};
   };
 
   Arena(const Memory& memory, FileRange range, Limits limits);
@@ -86,6 +89,9 @@ class Arena {
   void restock(std::vector<ArenaPage>& pages);
   void free(Chunk chunk, uint64_t pages) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
   void map(uint64_t window, uint64_t windows = 1) ABSL_EXCLUSIVE_LOCKS_REQUIRED(vacancy_lock_);
+  uint64_t memory_left(uint64_t resident) const;
+  uint64_t find_room(uint64_t resident) const;
+  bool may_take_a_chunk();
   bool grow();
   bool refill(uint64_t missing);
   void vacate(Chunk first, Chunk last);
@@ -101,8 +107,9 @@ class Arena {
   SparseArray<uint64_t> counted_;  // a bit for each page before counted_end_
   std::atomic<bool> counting_ = true;
   std::atomic<Chunk> swept_;
-  std::atomic<uint64_t> room_ = 0;  // what the file system had left at the last look
-  DeviceTime period_end_{};         // these two are `balance`'s own
+  std::atomic<uint64_t> room_ = 0;        // the most that the system would give, at the last look
+  std::atomic<int64_t> safe_chunks_ = 0;  // that it may take before it asks `memory_left` again
+  DeviceTime period_end_{};               // these two are `balance`'s own
   uint64_t surplus_ = 0;
   std::array<Stock, kMaxLanes> stocks_;
 

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include <fstream>
+#include <algorithm>
 
 #include "core/base/cgroup.h"
 #include "device/memory/piece.h"
@@ -11,22 +11,36 @@ namespace tenure::device {
 namespace {
 
 constexpr uint64_t kMetadataPerBlock = 32;
+constexpr uint64_t kMostOtherMetadata = 64 << 20;
 
-uint64_t memory_limit(const std::filesystem::path& root) {
-  uint64_t least = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  for (const std::filesystem::path& folder : cgroups_of("memory", root)) {
-    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
-      if (uint64_t limit = 0; std::ifstream(folder / name) >> limit) least = std::min(least, limit);
-    }
-  }
-  return least;
-}
+// Half of it is still more than the blocks' indexes and the kernel's page tables take.
+uint64_t slack_in(uint64_t room) { return std::max(room / 64, std::min<uint64_t>(room / 8, 256 << 20)); }
 
 }  // namespace
 
 uint64_t default_budget(BlockCount blocks, unsigned devices, const std::filesystem::path& root) {
-  const uint64_t share = memory_limit(root) / 4 * 3 / devices;
-  return round_up(share - std::min(blocks * kMetadataPerBlock, share / 8 * 7), kChunkBytes);
+  const uint64_t ram = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t share = std::min(ram, memory_limit(MemoryLimit::kAny, root)) / 4 * 3 / devices;
+  const uint64_t budget = share - std::min(blocks * kMetadataPerBlock, share / 8 * 7);
+  return round_up(std::max<uint64_t>(budget, 1), kChunkBytes);
+}
+
+uint64_t most_file_bytes(BlockCount blocks, uint64_t budget) {
+  const uint64_t data = std::min(blocks * kBlockBytes, budget);
+  return data + slack_in(2 * data) + blocks * kMetadataPerBlock + kMostOtherMetadata;
+}
+
+uint64_t fair_part(uint64_t total, std::vector<uint64_t> others_want) {
+  std::ranges::sort(others_want);
+  for (size_t left = others_want.size() + 1; const uint64_t want : others_want)
+    total -= std::min(want, total / left--);
+  return total;
+}
+
+uint64_t SteadyRoom::follow(uint64_t room) {
+  const uint64_t slack = slack_in(room);
+  if (counted_ > room - slack / 2 || counted_ < room - slack * 3 / 2) counted_ = room - slack;
+  return counted_;
 }
 
 }  // namespace tenure::device

@@ -1,7 +1,8 @@
-// The memory budget of a device that was given none.
+// The arithmetic of a device's memory budget.
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "core/base/units.h"
 
@@ -10,5 +11,22 @@ namespace tenure::device {
 // Three quarters of what the machine and this process's cgroups allow, divided among the machine's `devices`,
 // less the metadata. Past those limits the kernel kills, where a full tmpfs only fails the store.
 uint64_t default_budget(BlockCount blocks, unsigned devices, const std::filesystem::path& root = "/");
+
+// No less than the file of such a device takes once it is full.
+uint64_t most_file_bytes(BlockCount blocks, uint64_t budget);
+
+// An equal part of `total`, and of what those others leave that want less than theirs.
+uint64_t fair_part(uint64_t total, std::vector<uint64_t> others_want);
+
+// Other programs' use wavers. This keeps some slack for it, so that it neither fails a granted block's write
+// nor moves the capacity.
+class SteadyRoom {
+ public:
+  // Returns how much of `room` to count on.
+  uint64_t follow(uint64_t room);
+
+ private:
+  uint64_t counted_ = 0;
+};
 
 }  // namespace tenure::device

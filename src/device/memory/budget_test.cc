@@ -1,10 +1,12 @@
 #include "device/memory/budget.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <fstream>
 
+#include "core/base/cgroup.h"
 #include "core/base/temp_folder.h"
 
 namespace tenure::device {
@@ -42,6 +44,58 @@ TEST_F(DefaultBudget, FindsTheLimitOfAContainerUnderCgroupVersion1) {
   write("proc/self/cgroup", "5:cpu:/docker/a\n4:memory:/docker/a\n0::/");
   write("sys/fs/cgroup/memory/memory.limit_in_bytes", std::to_string(200 * kMiB));
   EXPECT_EQ(mebibytes(), 150);
+}
+
+TEST_F(DefaultBudget, KeepsBelowTheLimitThatThrottles) {
+  write("proc/self/cgroup", "0::/pool");
+  write("sys/fs/cgroup/pool/memory.max", std::to_string(800 * kMiB));
+  write("sys/fs/cgroup/pool/memory.high", std::to_string(400 * kMiB));
+  EXPECT_EQ(mebibytes(), 300);
+}
+
+using MemoryLeft = DefaultBudget;
+
+TEST_F(MemoryLeft, LeavesOutWhatTheGroupsUseButForTheirCaches) {
+  write("proc/self/cgroup", "0::/pod/pool");
+  EXPECT_EQ(memory_left(MemoryLimit::kAny, 0, root_.path()), kNoMemoryLimit);
+  write("sys/fs/cgroup/pod/memory.max", std::to_string(1024 * kMiB));
+  write("sys/fs/cgroup/pod/memory.current", std::to_string(1000 * kMiB));
+  write("sys/fs/cgroup/pod/memory.stat",
+        fmt::format("shmem {0}\ninactive_file {0}\nactive_file {0}\nslab_reclaimable {0}", 100 * kMiB));
+  write("sys/fs/cgroup/pod/pool/memory.high", std::to_string(160 * kMiB));
+  EXPECT_EQ(memory_left(MemoryLimit::kHard, 0, root_.path()), (1024 - 700 - 64) * kMiB);
+  EXPECT_EQ(memory_left(MemoryLimit::kAny, 50 * kMiB, root_.path()), (160 - 50 - 10) * kMiB);
+  write("sys/fs/cgroup/pod/memory.max", std::to_string(720 * kMiB));
+  EXPECT_EQ(memory_left(MemoryLimit::kHard, 0, root_.path()), 0);
+}
+
+TEST_F(MemoryLeft, CountsAGroupsChildrenUnderCgroupVersion1) {
+  write("proc/self/cgroup", "4:memory:/pod");
+  write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712");
+  write("sys/fs/cgroup/memory/pod/memory.limit_in_bytes", std::to_string(1024 * kMiB));
+  write("sys/fs/cgroup/memory/pod/memory.usage_in_bytes", std::to_string(1000 * kMiB));
+  write("sys/fs/cgroup/memory/pod/memory.stat",
+        fmt::format("inactive_file {}\ntotal_inactive_file {}", 100 * kMiB, 300 * kMiB));
+  EXPECT_EQ(memory_left(MemoryLimit::kHard, 0, root_.path()), (1024 - 700 - 64) * kMiB);
+}
+
+TEST(FairPart, IsEqualButForWhatOthersDoNotWant) {
+  EXPECT_EQ(fair_part(90, {}), 90);
+  EXPECT_EQ(fair_part(90, {100, 30}), 30);
+  EXPECT_EQ(fair_part(90, {100, 10}), 40);
+  EXPECT_EQ(fair_part(90, {35, 10}), 45);
+}
+
+TEST(SteadyRoom, IgnoresSmallChangesAndAlwaysLeavesSlack) {
+  SteadyRoom room;
+  const uint64_t first = room.follow(8192 * kMiB);
+  EXPECT_EQ(room.follow(8100 * kMiB), first);
+  EXPECT_EQ(room.follow(8300 * kMiB), first);
+  for (uint64_t bytes = uint64_t{1} << 46; bytes > kMiB; bytes -= bytes / 500) {
+    const uint64_t counted = room.follow(bytes);
+    EXPECT_LT(counted + counted / 256, bytes);
+    EXPECT_GT(counted, bytes / 4 * 3);
+  }
 }
 
 }  // namespace

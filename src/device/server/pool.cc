@@ -7,6 +7,7 @@
 
 #include <condition_variable>
 
+#include "core/base/cgroup.h"
 #include "core/config/keys.h"
 
 namespace tenure::server {
@@ -58,8 +59,10 @@ Pool::Pool(const PoolOptions& options)
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
                 [this] { return problem(); }, settle_roots(options.server)},
                device_now()),
-      saver_([this](const std::stop_token& stop) { save_log(stop); }),
-      tender_([this](const std::stop_token& stop) { tend_memory(stop); }) {
+      saver_([this](const std::stop_token& stop) { save_log(stop); }) {
+  options.before_serving(*this);
+  device_.tend_capacity(device_now());
+  tender_ = std::jthread([this](const std::stop_token& stop) { tend_memory(stop); });
   server_.start(*this);
 }
 
@@ -164,6 +167,9 @@ device::DeviceOptions Pool::complete(const PoolOptions& options) {
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
   device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
+  device.memory_left = [file = device.memory](uint64_t resident) {
+    return memory_left(MemoryLimit::kHard, counts_against_limits(file) ? resident : 0);
+  };
   device.mark_key = options.server.root_key;
   device.clock = device_now;
   device.clock_origin = clock_.origin;

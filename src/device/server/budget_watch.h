@@ -1,0 +1,26 @@
+// Works out how much memory a running device can count on. See docs/memory.md.
+#pragma once
+
+#include "core/config/config.h"
+#include "device/memory/budget.h"
+#include "device/server/pool.h"
+
+namespace tenure::server {
+
+class BudgetWatch {
+ public:
+  BudgetWatch(cluster::Config config, unsigned index) : index_(index), config_(std::move(config)) {}
+
+  void configure(const cluster::Config& config) { config_ = config; }
+  // Call it often: a cgroup's limits and a file system's room change without notice.
+  void tend(Pool& pool);
+
+ private:
+  uint64_t room_for_file(const Pool& pool) const;
+
+  const unsigned index_;
+  cluster::Config config_;
+  device::SteadyRoom room_;
+};
+
+}  // namespace tenure::server
