@@ -1,14 +1,17 @@
 """A device grants only blocks that its memory can back, unless it is overcommitted."""
 
 import random
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 import tenure
 from evicting import Evicting
-from harness import BLOCK, wait_until
+from faults import small_disk
+from harness import BLOCK, run, wait_until
 
 pytestmark = pytest.mark.release_only
 
@@ -18,8 +21,20 @@ def with_budget(configure, blocks, backed, devices=1):
     cluster = configure(devices=devices, size=devices * blocks * BLOCK)
     for device in range(devices):
         cluster.set_config("device", device, memory_budget=backed * BLOCK)
-    cluster.overcommit(False)
     return cluster
+
+
+def device_of(cluster):
+    return cluster.status()["devices"][0]
+
+
+def claim_all(worker, most):
+    claims = []
+    with pytest.raises(tenure.Refused) as refusal:
+        while len(claims) <= most:
+            claims.append(worker.claim(1))
+    assert refusal.value.reason == "full"
+    return claims
 
 
 class Writing(Evicting):
@@ -82,18 +97,124 @@ def test_an_overcommitted_device_fails_a_write_until_a_block_is_released(configu
     second.write(0, bytes(BLOCK))
 
 
-def test_a_device_whose_budget_was_lowered_restarts_and_is_reported(configure):
-    cluster = configure(size="64MiB").start()
+@pytest.mark.parametrize("restarted", [False, True])
+def test_granted_blocks_can_be_written_under_a_lowered_budget(configure, restarted):
+    cluster = configure(size="64MiB").overcommit(False).start()
     claim = cluster.connect(0).claim(32)
-    claim.write(0, b"x" * claim.size)
-    wait_until(lambda: cluster.status()["devices"][0]["backing_used"] >= claim.size)
-    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
-    cluster.devices[0].kill()
+    if restarted:
+        cluster.devices[0].kill()
     cluster.set_config("device", 0, memory_budget="8MiB")
-    cluster.overcommit(False)
-    cluster.devices[0].start()
+    if restarted:
+        cluster.devices[0].start()
+        cluster.wait_attached()
+    wait_until(lambda: device_of(cluster)["capacity"] == 4)
+    claim.write(0, b"x" * claim.size)
     assert claim.read(claim.size - 1, 1) == b"x"
-    wait_until(lambda: "overcommitted" in cluster.tenure("health", "--json", check=False).stdout)
+    claim.release()
+    wait_until(lambda: device_of(cluster)["backing_budget"] == 4 * BLOCK)
+    assert cluster.status()["total"] == 4
+
+
+@pytest.mark.parametrize(("second", "least"), [("2 GiB", 120), ("16 MiB", 100)])
+def test_devices_on_one_file_system_divide_its_room(configure, tmp_path, second, least):
+    cluster = configure(devices=2).overcommit(False)
+    file = cluster.dir / "cluster.toml"
+    file.write_text(second.join(file.read_text().rsplit("2 GiB", 1)))
+    assert cluster.config["device"][1]["size"] == second
+    with small_disk(tmp_path / "memory", "400m") as disk:
+        for index in (0, 1):
+            cluster.set_config("device", index, threads=2, memory=str(disk / str(index)))
+        claims = claim_all(cluster.start().connect(0), most=200)
+        (disk / "of another program").write_bytes(bytes(4 * BLOCK))
+        for claim in claims:
+            claim.write(0, bytes(BLOCK))
+        assert len(claims) > least
+        assert [device.stop() for device in cluster.devices] == [0, 0]
+
+
+@pytest.fixture
+def cgroup(tmp_path):
+    """A folder that a cluster's device takes for its cgroup of version 2. No kernel enforces its limits."""
+    unshare = ["unshare", "--user", "--map-root-user", "--mount"]
+    if (
+        run(*unshare, "true", check=False).returncode != 0
+        or "0::" not in Path("/proc/self/cgroup").read_text()
+    ):
+        pytest.skip("it needs namespaces, and cgroups of version 2")
+
+    def around(cluster):
+        folder = tmp_path / "cgroup"
+        folder.mkdir()
+        script = 'mount --bind "$0" /sys/fs/cgroup && exec "$@"'
+        cluster.devices[0].argv[:0] = [shutil.which("unshare"), *unshare[1:], "sh", "-c", script, folder]
+        return folder
+
+    return around
+
+
+def set_limit(file, blocks):
+    file.with_name("next").write_text(str(blocks * BLOCK))
+    file.with_name("next").rename(file)
+
+
+@pytest.mark.parametrize("limit", ["memory.max", "memory.high"])
+@pytest.mark.parametrize("budget", [{}, {"memory_budget": "2GiB"}])
+def test_a_device_follows_its_cgroups_limit(configure, cgroup, limit, budget):
+    cluster = configure().overcommit(False)
+    cluster.set_config("device", 0, threads=2, **budget)
+    file = cgroup(cluster) / limit
+    set_limit(file, 256)
+    worker = cluster.start().connect(0)
+    for blocks in (256, 64, 256):
+        set_limit(file, blocks)
+        wait_until(lambda blocks=blocks: blocks // 2 < device_of(cluster)["capacity"] < blocks * 7 // 8)
+        claims = claim_all(worker, most=blocks)
+        assert len(claims) == device_of(cluster)["capacity"]
+        worker.release_many(claims)
+
+
+def test_under_a_hard_limit_below_what_is_granted_a_write_fails_and_health_says_so(configure, cgroup):
+    cluster = configure(size="256MiB").overcommit(False)
+    file = cgroup(cluster) / "memory.max"
+    claim = cluster.start().connect(0).claim(128)
+    set_limit(file, 32)
+    with pytest.raises(tenure.Unavailable) as failure:
+        claim.write(0, b"x" * claim.size)
+    assert failure.value.reason == "memory"
+    assert claim.read(0, 1) == b"x"
+    assert device_of(cluster)["backing_used"] < 32 * BLOCK
+    set_limit(file, 512)
+    claim.write(0, b"x" * claim.size)
+
+
+@pytest.mark.parametrize(
+    ("variable", "key", "budget", "grants_all"),
+    [
+        ("1", None, {}, True),
+        ("0", None, {}, False),
+        ("0", True, {}, True),
+        ("1", False, {}, False),
+        ("1", None, {"memory_budget": "1GiB"}, False),
+    ],
+)
+def test_the_environment_overcommits_only_where_the_file_is_silent(
+    configure, monkeypatch, variable, key, budget, grants_all
+):
+    monkeypatch.setenv("TENURE_OVERCOMMIT", variable)
+    cluster = configure(size="8TiB")
+    cluster.set_config("device", 0, **budget)
+    if key is not None:
+        cluster.overcommit(key)
+    assert (cluster.start().status()["total"] == 1 << 22) == grants_all
+
+
+def test_claims_that_run_ahead_of_their_writes_are_all_written(configure):
+    worker = with_budget(configure, 4096, 64).start().connect(0)
+    cache = Writing(worker.claim)
+    for _ in range(6):
+        pages = [worker.claim(1, evict=cache.oldest) for _ in range(40)]
+        assert worker.write_many([(page, 0, bytes(BLOCK)) for page in pages]) == [None] * 40
+        cache.extend(pages)
 
 
 @pytest.mark.parametrize("managed", [True, False])
