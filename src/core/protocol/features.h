@@ -21,6 +21,9 @@ struct Features {
   constexpr Features with(Feature feature) const {
     return {static_cast<uint16_t>(bits | 1U << static_cast<unsigned>(feature))};
   }
+  constexpr Features without(Feature feature) const {
+    return {static_cast<uint16_t>(bits & ~Features().with(feature).bits)};
+  }
   constexpr Features shared_with(Features other) const { return {static_cast<uint16_t>(bits & other.bits)}; }
   bool operator==(const Features&) const = default;
 };

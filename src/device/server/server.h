@@ -37,7 +37,7 @@ struct ServerOptions {
 
 // Since the server began.
 struct ServerCounters {
-  std::array<uint64_t, raw(Op::kRing) + 1> requests{};             // by Op
+  std::array<uint64_t, raw(kLastOp) + 1> requests{};               // by Op
   std::array<uint64_t, raw(Purpose::kService) + 1> connections{};  // open now, by Purpose
   uint64_t malformed_frames = 0;
   uint64_t failed_handshakes = 0;
