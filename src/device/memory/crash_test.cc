@@ -8,6 +8,7 @@
 #include <csignal>
 #include <set>
 
+#include "core/protocol/sweep.h"
 #include "device/memory/testing.h"
 #include "device/memory/testing_image.h"
 #include "tools/audit/checker.h"
@@ -106,6 +107,18 @@ TEST_F(CrashTest, RunOfReleasesEitherKeepsTheDataOrBlanksIt) {
     return (freed ? "freed " : "kept ") + holder.load(block(0), 1).text() + holder.load(block(2), 1).text();
   });
   EXPECT_EQ(outcomes, (Outcomes{"kept aa", std::string("freed \0\0", 8)}));
+}
+
+TEST_F(CrashTest, ASweepFreesWholeRunsAndTheNextOneFreesTheRest) {
+  ASSERT_EQ(claim(bob, 3), kOk);
+  ASSERT_EQ(claim(alice, 4, 2), kOk);
+  fence(alice);
+  const SweepStep step{Stale::kOfIncarnations};
+  const Outcomes outcomes = kill_everywhere(manager, Op::kSweep, bytes_of(step), [&] {
+    const auto rest = read_as<BlockCount>(after.manager.send(Op::kSweep, bytes_of(step)).payload());
+    return fmt::format("{} more, {} free", rest, after.header().free);
+  });
+  EXPECT_EQ(outcomes, (Outcomes{"5 more, 7 free", "2 more, 7 free", "0 more, 7 free"}));
 }
 
 TEST_F(CrashTest, RunOfRenewalsBlanksAndRaisesEachGenerationOnce) {

@@ -2,6 +2,7 @@
 // bystander must keep its block and bytes, and the counts and the log must agree with the table.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "core/protocol/sweep.h"
 #include "device/memory/testing.h"
 
 namespace tenure::device {
@@ -26,7 +27,7 @@ class Fuzzer : public Rig {
 
   void send_one() {
     const Client& client = clients_[small(clients_.size() - 1)];
-    const auto op = static_cast<Op>(small(9));
+    const auto op = static_cast<Op>(small(raw(kLastOp) + 1));
     const Bytes payload = small(7) == 0 ? noise() : plausible(op);
     // A manager has every right to fence the bystander or revoke its key.
     const bool by_manager = client.identity().role == Role::kManager;
@@ -91,6 +92,7 @@ class Fuzzer : public Rig {
       add(SlotCommand{Epoch{number()}, static_cast<Slot>(number())});
     }
     if (op == Op::kRing) add(head);
+    if (op == Op::kSweep) add(SweepStep{static_cast<Stale>(small(2))});
     for (uint64_t entries = small(4); entries > 0; --entries) {
       if (op == Op::kLoad) add(range());
       if (op == Op::kCas) add(cas());
