@@ -30,7 +30,8 @@ def make_package(folder, version):
 
 
 @pytest.mark.release_only
-def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is_removed(tmp_path):
+@pytest.mark.parametrize("language", ["en", "zh_CN", "ko", "ru"])
+def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is_removed(tmp_path, language):
     root = tmp_path / "root"
     for folder in ("info", "updates"):
         (root / "var/lib/dpkg" / folder).mkdir(parents=True)
@@ -39,7 +40,14 @@ def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is
 
     def libraries_after(*arguments):
         force = "--force-not-root,script-chrootless,bad-path"
-        run("dpkg", f"--root={root}", f"--log={tmp_path}/log", force, *arguments)
+        run(
+            "dpkg",
+            f"--root={root}",
+            f"--log={tmp_path}/log",
+            force,
+            *arguments,
+            env={"LC_ALL": "C.UTF-8", "LANGUAGE": language},
+        )
         return {file.name.removeprefix("libtenure.so."): file.read_text() for file in root.glob(f"{LIB}/*")}
 
     libraries_after("--install", make_package(tmp_path, "0.3.0"))
