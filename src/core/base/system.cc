@@ -93,21 +93,6 @@ void write_all(const Fd& file, std::string_view contents, const std::filesystem:
   }
 }
 
-void replace_file(const std::filesystem::path& path, std::string_view contents) {
-  const std::string what = "cannot write " + path.string();
-  const std::filesystem::path draft = fmt::format("{}.{}.new", path.string(), gettid());
-  const Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  try {
-    write_all(file, contents, path);
-    checked(fsync(file.get()), what);
-    std::filesystem::rename(draft, path);
-  } catch (const std::system_error&) {
-    unlink(draft.c_str());
-    throw;
-  }
-  checked(fsync(open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
-}
-
 const std::string& boot_id() {
   static const std::string kId = read_file("/proc/sys/kernel/random/boot_id");
   return kId;

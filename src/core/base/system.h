@@ -93,8 +93,20 @@ std::string read_file(const std::filesystem::path& path);
 // Carries on after a short write. `path` is for the error.
 void write_all(const Fd& file, std::string_view contents, const std::filesystem::path& path);
 
-// After a crash or a power loss the file holds either its old contents or these.
-void replace_file(const std::filesystem::path& path, std::string_view contents);
+// For a file that is not there yet. By default it is its writer's.
+struct NewFile {
+  mode_t mode = 0600;
+  uid_t owner = -1;
+  gid_t group = -1;
+};
+
+// After a crash or a power loss the file holds either its old contents or these. A symbolic link stays, and
+// what it names is replaced. The file keeps its owner and group, as far as this process may give them, and
+// its permissions, though other users get none that a new file would deny them.
+void replace_file(const std::filesystem::path& path, std::string_view contents, NewFile if_new = {});
+
+// Gives the file away as far as this process may.
+void give_away(const Fd& file, uid_t owner, gid_t group);
 
 // The kernel's name for this boot: 36 characters and a newline.
 const std::string& boot_id();
