@@ -13,7 +13,8 @@ namespace {
 
 constexpr Duration kRetry = 50ms;
 constexpr Duration kDiskPoll = 10ms;
-constexpr unsigned kDiskPolls = 50;
+constexpr Duration kDiskPatience = 500ms;
+constexpr Duration kLongestOvertime = 60s;
 
 using Copies = std::vector<Replica>;
 
@@ -121,9 +122,15 @@ class FenceOrder {
   std::vector<Baseline> baselines_;
 };
 
+Task<bool> end_of(Task<bool>& task) {
+  const bool result = co_await task;
+  co_return result;
+}
+
 }  // namespace
 
 std::string ChangeOutcome::shortfall() const {
+  if (unhindered && !complete()) return "Every device answers, but the time ran out; run the command again.";
   std::string text;
   for (const Unreached& device : unreached) {
     text += fmt::format("device {}: {}. ", raw(device.device), explain(device.why));
@@ -298,16 +305,20 @@ Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeou
   ChangeOutcome outcome;
   for (const unsigned device : cluster::in_pool(replicas_.sites()))
     outcome.unreached.push_back({DeviceIndex{} + device});
-  Task<std::optional<bool>> pursuit =
-      within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, std::move(veto), outcome));
-  co_await pursuit;
-  co_return outcome;
+  const Instant last = runtime_.now() + timeout + kLongestOvertime;
+  Task<bool> pursuit = pursue(std::move(edit), needs_disk, limited, std::move(veto), outcome);
+  for (Duration limit = timeout;; limit = kRetry) {
+    Task<std::optional<bool>> wait = within(runtime_, limit, end_of(pursuit));
+    const std::optional<bool> ended = co_await wait;
+    if (ended || !outcome.unhindered || runtime_.now() >= last) co_return outcome;
+  }
 }
 
 Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Replicas::Veto veto,
                             ChangeOutcome& outcome) {
   Policy policy;
   bool saved = false;
+  bool asked_in_vain = false;
   bool has_reread = !needs_disk;
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy, veto);
@@ -322,6 +333,7 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
       if (!copies[device].serves() && why != Status::kRemoved)
         outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
     }
+    outcome.unhindered = outcome.unreached.empty() && !outcome.in_doubt && !asked_in_vain;
     // Only a device that has the policy can tell which counter comes next.
     if (std::ranges::any_of(copies, &Replica::serves)) {
       const Policy before = policy;
@@ -342,6 +354,8 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
                          });
       if (!saved) saved = !needs_disk && outcome.unreached.empty();
       if (!saved) saved = co_await ask_for_disk(copies);
+      asked_in_vain = !saved;
+      outcome.unhindered &= saved;
       // The manager that saved it may have had a change that the devices have lost. This is done only once,
       // or two commands for one setting would overwrite each other until they timed out.
       if (saved && !std::exchange(has_reread, true)) continue;
@@ -381,7 +395,7 @@ Task<bool> Operator::ask_for_disk(const Copies& copies) {
   const DeviceTime asked = copy->heads.now;
   Reply reply =
       co_await channel.store(ManagersBoard::at(port.layout, offsetof(ManagersBoard, asked)), bytes_of(asked));
-  for (unsigned poll = 0; reply.ok() && poll < kDiskPolls; ++poll) {
+  for (const DeviceTime end = reply.now + kDiskPatience; reply.ok() && reply.now < end;) {
     co_await sleep(runtime_, kDiskPoll);
     reply = co_await channel.load(ManagersBoard::at(port.layout, offsetof(ManagersBoard, saved)),
                                   sizeof(DeviceTime));

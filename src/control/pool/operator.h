@@ -3,8 +3,9 @@
 //   control::Operator op(loop, config);
 //   const control::ChangeOutcome outcome = loop.run(op.fence(Head{3}));
 //
-// Every call ends by its timeout, and says which devices it could not reach. Calls may overlap, and must end
-// or be destroyed before the Operator is. A value out of range is std::invalid_argument.
+// Every call ends by its timeout, and says which devices it could not reach. Only a change that nothing
+// hinders goes on, for up to a minute more, since it takes dozens of round trips. Calls may overlap, and must
+// end or be destroyed before the Operator is. A value out of range is std::invalid_argument.
 #pragma once
 
 #include "control/pool/replicas.h"
@@ -23,6 +24,7 @@ struct ChangeOutcome {
   bool unshared = false;  // a quota that the devices' shares may not follow yet
   bool in_doubt =
       false;  // the devices may be older copies, and a change that they have lost would outrank it
+  bool unhindered = false;  // every device and manager that was asked has answered so far
 
   bool complete() const { return unreached.empty() && saved && !unshared && !in_doubt; }
   std::string shortfall() const;  // for a user: why it is not complete, and what happens next

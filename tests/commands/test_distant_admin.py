@@ -1,0 +1,81 @@
+"""Commands from an admin folder whose round trips to the device take 300 ms."""
+
+import asyncio
+import shutil
+import threading
+
+import pytest
+
+from harness import TENURE, run
+
+ONE_WAY = 0.15
+
+
+class Delay(asyncio.Protocol):
+    """One end of a connection through the proxy."""
+
+    def __init__(self, port=None, other=None):
+        self.port, self.other = port, other
+
+    def connection_made(self, transport):
+        if self.other is None:
+            transport.pause_reading()
+            self.dialling = asyncio.create_task(self.dial(transport))
+
+    async def dial(self, client):
+        loop = asyncio.get_running_loop()
+        self.other, _ = await loop.create_connection(lambda: Delay(other=client), "127.0.0.1", self.port)
+        client.resume_reading()
+
+    def data_received(self, data):
+        asyncio.get_running_loop().call_later(ONE_WAY, lambda: self.other.write(data))
+
+    def connection_lost(self, error):
+        asyncio.get_running_loop().call_later(ONE_WAY, lambda: self.other.close())
+
+
+@pytest.fixture
+def from_afar(one_cluster, tmp_path):
+    address = one_cluster.config["device"][0]["address"]
+    loop = asyncio.new_event_loop()
+    server = loop.run_until_complete(
+        loop.create_server(lambda: Delay(int(address.split(":")[1])), "127.0.0.1", 0)
+    )
+    thread = threading.Thread(target=loop.run_forever)
+    far = tmp_path / "far"
+    shutil.copytree(one_cluster.dir / "keys", far / "keys")
+    text = (one_cluster.dir / "cluster.toml").read_text()
+    (far / "cluster.toml").write_text(
+        text.replace(address, f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
+    )
+    thread.start()
+    yield lambda command, **options: run(TENURE, *command.split(), "--dir", far, **options)
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    server.close()
+    loop.close()
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "host drain 1",
+        "host remove 1",
+        "quota 1 1GiB",
+        "ban 1; unban 1",
+        "fence 1; silence 5s",
+        "device drain 0; device undrain 0",
+        "extent add --head 0 --size 8MiB --tag t; extent list; extent reclaim --head 0",
+        "status; health; check; who 0; events",
+    ],
+)
+def test_commands_succeed_over_a_distant_link(from_afar, commands):
+    for command in commands.split("; "):
+        assert from_afar(command).returncode == 0
+
+
+def test_a_missing_manager_is_still_named_over_a_distant_link(one_cluster, from_afar):
+    for manager in one_cluster.managers:
+        manager.kill()
+    done = from_afar("ban 1", check=False)
+    assert done.returncode != 0 and "manager" in done.stderr
