@@ -6,6 +6,7 @@
 #include "client/agent_link/life_lock.h"
 #include "client/agent_link/messages.h"
 #include "client/agent_link/stand_in.h"
+#include "core/base/link_trouble.h"
 #include "core/net/socket.h"
 
 namespace tenure::agent {
@@ -33,6 +34,7 @@ struct AgentLink::Parts {
   Fd socket;
   std::unique_ptr<net::Loop::Watch> watch;
   Runtime::Timer retry;
+  LinkTroubles agents_troubles;
   uint64_t use = 0;
   std::optional<Head> head;  // once granted; another head's agent must not take this worker over
   LifeLock lock;  // closed before the socket, since the agent looks at the lock when the socket closes
@@ -87,6 +89,10 @@ void AgentLink::Parts::receive() {
     } else if (letter->type == "grant") {
       const Grant grant = decode_grant(fields);
       head = grant.head;
+      for (const Ticket& ticket : grant.devices) {
+        agents_troubles.set(ticket.endpoint.address,
+                            ticket.trouble.empty() ? "" : "in the agent, " + ticket.trouble);
+      }
       stand_in->update(grant);
       events.granted(grant);
     } else if (letter->type == "ring" && events.rung) {

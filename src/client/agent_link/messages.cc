@@ -77,6 +77,7 @@ Json encode_grant(const Grant& grant) {
                                              {"obstacle", ticket.obstacle},
                                              {"cause", ticket.cause},
                                              {"removed", ticket.removed}});
+    if (!ticket.trouble.empty()) device["trouble"] = ticket.trouble;
     if (!ticket.credential) continue;
     const Identity& identity = ticket.credential->identity;
     device["credential"] = {{"device", identity.device},
@@ -95,12 +96,14 @@ Json encode_grant(const Grant& grant) {
 Grant decode_grant(const Json& fields) {
   Grant grant{fields.at("head"), fields.at("slot"), fields.at("hosts"), {}, fields.at("agent_stops")};
   for (const Json& device : fields.at("devices")) {
-    Ticket ticket{.endpoint = {device.at("address"), device.at("ring_socket")},
+    const Endpoint endpoint{device.at("address"), device.at("ring_socket")};
+    Ticket ticket{.endpoint = endpoint,
                   .first_block = device.at("first_block"),
                   .blocks = device.at("blocks"),
                   .obstacle = device.at("obstacle"),
                   .cause = device.at("cause"),
                   .removed = device.at("removed")};
+    ticket.trouble = device.value("trouble", "");
     ticket.endpoint.range = {ticket.first_block, ticket.blocks};
     if (device.contains("credential")) {
       const Json& credential = device.at("credential");

@@ -12,8 +12,14 @@ std::filesystem::path real_socket(const std::filesystem::path& path) {
   std::error_code absent;
   std::filesystem::path real = canonical(path, absent);
   struct statx file {};
-  if (absent || statx(AT_FDCWD, real.c_str(), 0, STATX_TYPE | STATX_NLINK, &file) != 0 ||
-      !S_ISSOCK(file.stx_mode)) {
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_NLINK, &file) != 0 && errno != ENOENT &&
+      errno != ENOTDIR) {
+    const std::string why = std::generic_category().message(errno);
+    Error(Failure::kUnavailable,
+          fmt::format("cannot examine the agent's socket {} with statx: {}", absolute(path).string(), why))
+        .raise();
+  }
+  if (absent || !S_ISSOCK(file.stx_mode)) {
     Error(Failure::kUnavailable, fmt::format("there is no agent at {}: start `tenure agent`, or `tenure up`",
                                              absolute(path).string()))
         .raise();

@@ -27,6 +27,8 @@ class Dialler {
   bool looking_up() const { return static_cast<bool>(end_of_lookup_); }
   // Rises with each step and each further address, so that each gets the caller's full patience.
   uint64_t progress() const { return progress_; }
+  // Why it failed, if the cause is on this side.
+  const std::string& trouble() const { return trouble_; }
 
  private:
   struct Candidate {
@@ -36,6 +38,7 @@ class Dialler {
   };
 
   void attempt(const std::function<void()>& step);
+  void fail(const std::string& cause = "");
   void await(const Fd& fd, uint32_t events, void (Dialler::*step)());
 
   void begin();
@@ -57,11 +60,13 @@ class Dialler {
   Fd end_of_lookup_;
   std::vector<SocketAddress> untried_;
   std::list<Candidate> connecting_;
+  bool reached_network_ = false;
   std::optional<SocketAddress> unproved_;  // it has connected, and not yet finished the handshake
   Fd socket_;
   Fd ring_memory_;
   std::optional<ClientHandshake> handshake_;
   std::optional<HandshakeOutcome> outcome_;
+  std::string trouble_;
   std::unique_ptr<Pipe> pipe_;
   std::optional<Poller::Entry> entry_;
   Runtime::Timer timer_;

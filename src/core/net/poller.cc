@@ -1,8 +1,11 @@
 #include "core/net/poller.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
+
+#include <climits>
 
 #include "core/base/cgroup.h"
 
@@ -40,13 +43,28 @@ Poller::Poller()
         eventfd_t count = 0;
         eventfd_read(bell_.get(), &count);
         woken_.exchange(false);
-      }) {}
+      }) {
+  gather(0);  // a sandbox's refusal comes now, while the caller can still be told
+}
 
+// epoll_wait counts in milliseconds, so ppoll waits for what is left of one. epoll_pwait2 would do both, but
+// older kernels, containers' profiles and Valgrind refuse it.
 bool Poller::wait(Duration timeout) {
-  for (timeout = std::max(timeout, Duration{});; timeout = {}) {
-    const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-    const int count = epoll_pwait2(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
-                                   timeout == Duration::max() ? nullptr : &limit, nullptr);
+  if (timeout <= 0s) return gather(0);
+  const Instant began = Instant::clock::now();
+  if (timeout >= 1ms && gather(static_cast<int>(std::min<int64_t>(timeout / 1ms, INT_MAX)))) return true;
+  const Duration left = timeout - (Instant::clock::now() - began);
+  if (timeout >= 1ms && (left <= 0s || left >= 1ms)) return false;  // its time has come, or a signal
+  pollfd set{.fd = epoll_.get(), .events = POLLIN};
+  const timespec limit{.tv_nsec = std::max(left, Duration()).count()};
+  ppoll(&set, 1, &limit, nullptr);
+  return gather(0);
+}
+
+bool Poller::gather(int milliseconds) {
+  for (;; milliseconds = 0) {
+    const int count =
+        epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), milliseconds);
     if (count < 0 && errno != EINTR) throw_errno("cannot wait for events");
     ready_ = std::max(count, 0);
     if (ready_ < events_.size()) return ready_ > 0;

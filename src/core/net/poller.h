@@ -52,6 +52,8 @@ class Poller {
   void wake();
 
  private:
+  bool gather(int milliseconds);
+
   const Fd epoll_;
   const Fd bell_;
   const pid_t owner_;

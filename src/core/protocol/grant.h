@@ -19,6 +19,7 @@ struct Ticket {
   Status obstacle = Status::kOk;         // why there is no credential: kBanned, kBroken, ...
   FenceCause cause = FenceCause::kNone;  // of the last fence that the agent knows of
   bool removed = false;                  // the device has left the pool, and its claims with it
+  std::string trouble;                   // with kBroken: the agent's link_trouble()
   bool operator==(const Ticket&) const = default;
 };
 

@@ -1,5 +1,7 @@
 #include "core/protocol/wire.h"
 
+#include "core/base/link_trouble.h"
+
 namespace tenure {
 namespace {
 
@@ -77,7 +79,10 @@ Wording wording(std::span<const Wording> table, size_t value) {
 std::string_view name_of(Op op) { return wording(kOps, raw(op)).name; }
 std::string_view name_of(Status status) { return wording(kStatuses, raw(status)).name; }
 std::string_view name_of(FenceCause cause) { return wording(kCauses, raw(cause)).name; }
-std::string_view explain(Status status) { return wording(kStatuses, raw(status)).explanation; }
+std::string_view explain(Status status) {
+  const std::string_view own = status == Status::kBroken ? link_trouble() : "";
+  return own.empty() ? wording(kStatuses, raw(status)).explanation : own;
+}
 std::string_view explain(FenceCause cause) { return wording(kCauses, raw(cause)).explanation; }
 
 }  // namespace tenure

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/pool/policy.h"
+#include "core/base/link_trouble.h"
 
 namespace tenure::agent {
 namespace {
@@ -76,6 +77,7 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
   if (obstacle_ == Status::kRemoved)
     return {.first_block = site_.first_block, .blocks = site_.blocks, .removed = true};
   Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
+  ticket.trouble = trouble_;
   if (!keeper_) {
     // The new address may be a mistake, and a worker that met other memory there would give up its claims.
     const std::optional<control::Site>& last = context_.state.attachments.at(index_).site;
@@ -259,7 +261,10 @@ std::optional<Attach> DeviceAgent::prepare(const Look& look, uint64_t salt) {
 }
 
 void DeviceAgent::set_obstacle(Status obstacle) {
-  if (std::exchange(obstacle_, obstacle) == obstacle) return;
+  const std::string_view trouble = obstacle == Status::kBroken ? link_trouble(site_.endpoint.address) : "";
+  if (obstacle == obstacle_ && trouble == trouble_) return;
+  obstacle_ = obstacle;
+  trouble_ = trouble;
   context_.grants_due.notify();
   if (obstacle != Status::kOk) report(fmt::format("cannot attach: {}", explain(obstacle)));
 }

@@ -40,6 +40,7 @@ class DeviceAgent {
   const control::Site site_;
   const Layout layout_;
   Status obstacle_ = Status::kOk;
+  std::string_view trouble_;  // its cause, if that is on this side of the link
   FenceCause cause_ = FenceCause::kNone;
   std::unique_ptr<IncarnationKeeper> keeper_;
   bool is_astray_ = false;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/duration.h"
+#include "core/base/link_trouble.h"
 #include "core/base/text.h"
 
 namespace tenure::cli {
@@ -41,13 +42,14 @@ void Console::require_a_device(const control::PoolStatus& status) const {
   const Status why = status.unreached[0].why;
   throw std::runtime_error(fmt::format(
       "cannot reach any device; at {}, {}", config.devices[raw(status.unreached[0].device)].address,
-      why == Status::kBroken
+      why == Status::kBroken && link_trouble().empty()
           ? "nothing answers. Start the cluster with `tenure up`, or the device with `tenure pool`"
           : explain(why)));
 }
 
 void ChangeOptions::add_timeout(CLI::App& app) {
-  add_time(app, "--timeout", timeout, "How long to keep trying (default: 5s)");
+  add_time(app, "--timeout", timeout,
+           "How long to wait for a device or a manager that is away (default: 5s)");
 }
 
 Duration parse_time_span(std::string_view text) {
@@ -65,7 +67,7 @@ std::string describe(const cluster::HostConfig& host) {
 }
 
 std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome) {
-  if (outcome.saved || !outcome.recorded) return outcome.shortfall();
+  if (outcome.saved || !outcome.recorded || outcome.unhindered) return outcome.shortfall();
   Console console({.dir = dir});
   const std::vector<control::DeviceReport> reports =
       console.loop.run(control::read_reports(console.view.services));
