@@ -1,0 +1,66 @@
+// What a device has told a slot's latest worker. It lies in a file that outlives the worker, so that the
+// agent can show it to a device that may have been restored. model/late.pml checks the rules.
+#pragma once
+
+#include <atomic>
+
+#include "core/protocol/identity.h"
+#include "core/protocol/records.h"
+
+namespace tenure {
+
+// One thread writes it while another process reads, and either may die at any step.
+struct Testimony {
+  struct Channel {
+    DeviceTime token{};    // of its latest link
+    uint64_t answers = 0;  // as in Greeting
+  };
+
+  // A worker that has lost its slot must not write over its successor's.
+  bool is_of(const Identity& worker) const {
+    return get(device) == worker.device && get(incarnation) == worker.incarnation &&
+           get(tenancy).number() == worker.epoch;
+  }
+  // `read` goes the other way, so it never pairs a tenancy with what an earlier one was told.
+  void begin(const Identity& worker) {
+    if (is_of(worker)) return;
+    for (const Purpose purpose : {Purpose::kClaims, Purpose::kBulk}) note(purpose, {});
+    put(slot, raw(worker.slot));
+    put(tenancy, {worker.epoch, Standing::kLive});
+    put(incarnation, worker.incarnation);
+    put(device, worker.device);
+  }
+  void note(Purpose purpose, const Channel& heard) {
+    put(channels[raw(purpose)].token, heard.token);
+    put(channels[raw(purpose)].answers, heard.answers);
+  }
+  void note_fence() { put(tenancy, {get(tenancy).number(), Standing::kFenced}); }
+
+  Testimony read() const {
+    const auto of = [](const Channel& channel) { return Channel{get(channel.token), get(channel.answers)}; };
+    return {get(device), get(incarnation), get(tenancy), get(slot), {of(channels[0]), of(channels[1])}};
+  }
+
+  DeviceId device{};
+  Incarnation incarnation{};
+  Tenancy<Epoch> tenancy;  // fenced, once the worker has been told so
+  uint64_t slot = 0;
+  std::array<Channel, 2> channels{};  // for claims, and for bulk
+
+ private:
+  template <typename T>
+  static T get(const T& field) {
+    return std::atomic_ref(const_cast<T&>(field)).load(std::memory_order_acquire);
+  }
+  template <typename T>
+  static void put(T& field, std::type_identity_t<T> value) {
+    std::atomic_ref(field).store(value, std::memory_order_release);
+  }
+};
+
+// A slot's file, by DeviceIndex.
+using Testimonies = std::array<Testimony, 64>;
+
+static_assert(sizeof(Testimonies) == 4096 && kMaxDevices <= Testimonies().size());
+
+}  // namespace tenure
