@@ -18,7 +18,7 @@ class Dialler {
  public:
   // Called once, and never from the constructor. The pipe is null unless the status is kOk.
   // It may destroy the dialler.
-  using Done = std::function<void(HandshakeOutcome, Welcome, std::unique_ptr<Pipe>)>;
+  using Done = std::function<void(HandshakeOutcome, Welcome, Features, std::unique_ptr<Pipe>)>;
 
   Dialler(Runtime& runtime, Poller& poller, Resolver& resolver, Endpoint endpoint,
           const Credential& credential, const Greeting& greeting, Done done);

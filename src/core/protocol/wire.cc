@@ -24,6 +24,8 @@ constexpr auto kOps = std::to_array<Wording>({
     {"worker-name"},
     {"worker-loss"},
     {"revoke"},
+    {"sweep"},
+    {"testify"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({
