@@ -228,3 +228,13 @@ def test_a_second_upgrade_spares_a_host_that_was_replaced_under_the_previous_rel
     device.stop()
     start_upgraded(device)
     assert not watch(lambda: not is_kept(claim), 2)
+
+
+@pytest.mark.timeout(1800)
+@pytest.mark.long
+@pytest.mark.parametrize("release", ["ce9eb04", "6871616"])
+def test_a_worker_from_before_the_previous_release_is_told_to_upgrade(configure, release):
+    old, cluster = build(release), configure().start()
+    with programs_of(old), pytest.raises(tenure.Unavailable, match="upgrade"):
+        cluster.spawn_worker(0, timeout=2).claim(timeout=2)
+    assert cluster.status()["owned"] == 0

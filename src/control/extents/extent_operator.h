@@ -74,7 +74,7 @@ class ExtentOperator {
   using OffersSeen = std::set<std::pair<DeviceIndex, DeviceTime>>;  // with their deadlines
   Task<> withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen, Instant end);
   Task<bool> await_answers(Head head, const std::vector<Posted>& posted, Duration patience);
-  Task<bool> await_listing(Head head, std::string tag, Duration patience);
+  Task<bool> is_listed(Head head, std::string tag);
   Task<std::vector<Posted>> plan_release(Head head, const ReleaseOrder& order);
 
   Runtime& runtime_;

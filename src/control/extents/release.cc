@@ -17,7 +17,6 @@ constexpr Duration kLookAgain = 1ms;
 // Workers list the hand-overs that they hold only when they are asked for them. One that has missed the ring
 // takes the longer time, and those that have heard it answer within the shorter.
 constexpr Duration kListingPatience = offers::kRequestPoll + 250ms;
-constexpr Duration kAnswerPatience = kListingPatience + offers::kRequestPoll;  // 0.3.0 takes two reads
 constexpr Duration kListingTime = 50ms;
 // For an offer whose party has stalled in making or taking it. It is then left, and counts as outstanding.
 constexpr Duration kSettlingTime = 5s;
@@ -92,26 +91,18 @@ Task<bool> ExtentOperator::await_answers(Head head, const std::vector<Posted>& p
       auto unanswered = co_await offers::read_unanswered(on.reader, on.layout, head);
       if (reached(std::move(unanswered), raw(each.device)).empty()) break;
       if (runtime_.now() >= end) co_return false;
-      // A worker of 0.3.0 answers only by its next read.
-      if (pause == kListingTime) on.reader.send(Op::kRing, bytes_of(head), {}, [](const ReplyView&) {});
       co_await sleep(runtime_, pause);
     }
   }
   co_return true;
 }
 
-// Whether some worker holds blocks under that tag, or says so in time.
-Task<bool> ExtentOperator::await_listing(Head head, std::string tag, Duration patience) {
-  const auto is_listed = [&tag](const Found& found) {
+// Whether some worker has said that it holds blocks under that tag.
+Task<bool> ExtentOperator::is_listed(Head head, std::string tag) {
+  const std::vector<Found> all = co_await offers_to(head);
+  co_return std::ranges::any_of(all, [&tag](const Found& found) {
     return !found.offer.is_open() && found.offer.terms.tag.view() == tag;
-  };
-  for (const Instant end = runtime_.now() + patience;;) {
-    const bool last = runtime_.now() >= end;
-    const std::vector<Found> all = co_await offers_to(head);
-    if (std::ranges::any_of(all, is_listed)) co_return true;
-    if (last) co_return false;
-    co_await sleep(runtime_, kListingTime);
-  }
+  });
 }
 
 Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head, const ReleaseOrder& order) {
@@ -176,11 +167,9 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
   // An accept that timed out may have put its offer back meanwhile. One that does so later sees the request.
   if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
   if (!order.tag.empty() && !planned.empty()) {
-    const Duration patience = std::min(kListingPatience, order.lifetime);
-    const bool answered = co_await await_answers(head, planned, std::min(kAnswerPatience, order.lifetime));
+    const bool answered = co_await await_answers(head, planned, std::min(kListingPatience, order.lifetime));
     known |= !answered;
-    // A worker of 0.3.0 lists what it holds, but a device of 0.3.0 gives no answer for it.
-    if (!known) known = co_await await_listing(head, order.tag, patience);
+    if (!known) known = co_await is_listed(head, order.tag);
     if (known) co_await sleep(runtime_, kListingTime);
   }
   if (known) co_return planned;

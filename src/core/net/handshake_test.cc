@@ -25,6 +25,12 @@ Key filled(unsigned char byte) {
   return key;
 }
 
+Challenge any_challenge() {
+  Challenge challenge{.terms = {filled(3)}};
+  std::ranges::copy(kGreets, challenge.terms.nonce.begin());
+  return challenge;
+}
+
 // Hands over the bytes one at a time, and returns all that is said in answer.
 Bytes feed(Handshake& side, ByteView bytes) {
   Bytes answers;
@@ -69,7 +75,7 @@ ByteQueue sealed_by(Cipher& cipher, ByteView plain) {
 
 TEST(Handshake, PartOfAVerdictIsNotBelieved) {
   ClientHandshake client({kWorker, filled(1)}, false);
-  feed(client, bytes_of(Challenge{.terms = {filled(3)}}));
+  feed(client, bytes_of(any_challenge()));
   feed(client, bytes_of(kWelcome));
   EXPECT_EQ(client.outcome().status, Status::kBroken);
 }
@@ -90,8 +96,8 @@ TEST(Handshake, EitherSideCanInsistOnEncryption) {
 
 // The bits that ask for encryption are among these.
 TEST(Handshake, NoByteCanBeChangedOnTheWay) {
-  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key);
-  for (size_t position = 0; position < kToDevice + sizeof(Verdict); ++position) {
+  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting);
+  for (size_t position = 0; position < kToDevice + sizeof(Verdict) + sizeof(Welcome); ++position) {
     Talk talk(true, true);
     talk.run(position);
     EXPECT_FALSE(talk.opened()) << position;
@@ -134,11 +140,16 @@ TEST(Handshake, TheRandomBytesOfANonceAreNoOffer) {
   EXPECT_EQ(device.features(), Features());
 }
 
-TEST(Handshake, AnOlderDeviceIsSentNoGreeting) {
+TEST(Handshake, APeerThatIsTooOldToGreetIsRefused) {
   ClientHandshake client({kWorker, filled(1)}, false);
-  client.greet({});
-  EXPECT_EQ(feed(client, bytes_of(Challenge{.terms = {filled(3)}})).size(), sizeof(Key));
-  EXPECT_EQ(client.room().size(), sizeof(Verdict));
+  EXPECT_EQ(feed(client, bytes_of(Challenge{.terms = {filled(3)}})), Bytes());
+  EXPECT_EQ(client.outcome().status, Status::kBadVersion);
+
+  DeviceHandshake device(filled(1), false);
+  ClientHandshake hearer({}, false);
+  feed(hearer, feed(device, bytes_of(Hello{.terms = {filled(2)}, .identity = kWorker})));
+  EXPECT_TRUE(device.failed());
+  EXPECT_EQ(hearer.outcome().status, Status::kBadVersion);
 }
 
 TEST(Handshake, ARecordingProvesNothingToEitherSide) {
@@ -157,8 +168,9 @@ TEST(Handshake, ARecordingProvesNothingToEitherSide) {
 
 TEST(Handshake, AnImpostorCannotSayThatTheMemoryIsGone) {
   ClientHandshake client({kWorker, random_key()}, false);
-  const Bytes proof = feed(client, bytes_of(Challenge{}));
+  const Bytes proof = feed(client, bytes_of(any_challenge()));
   feed(client, bytes_of(Verdict{{.status = Status::kWrongDevice}, read_as<Key>(proof)}));
+  feed(client, bytes_of(Welcome{}));
   EXPECT_EQ(client.outcome().status, Status::kBadKey);
 }
 

@@ -29,7 +29,6 @@ constexpr bool is_behind(uint32_t answers, uint32_t others) {
   return ((answers - others) >> (kAnswerBits - 1) & 1) != 0;
 }
 
-// All zeros from a client of version 0.2, which has none to send.
 struct Greeting {
   BlockSpan range;  // as the client has it
   ProgressMark mark;
@@ -38,7 +37,7 @@ struct Greeting {
   // twin's.
   uint64_t exclusive : 1 = 0;
   // The `counted` answers that a worker has had on each of its channels, over all their links. A device that
-  // has given fewer has lost its past. Version 0.3 does not count them.
+  // has given fewer has lost its past.
   uint64_t counts_answers : 1 = 0;
   uint64_t claims_answers : kAnswerBits = 0;
   uint64_t bulk_answers : kAnswerBits = 0;

@@ -99,12 +99,9 @@ Task<Status> Slots::reconcile() {
     const bool wanted = member != context_.state.members.end() && epoch_of(slot, member->second.use);
     if (!records_[raw(slot)].tenancy.in_use() || wanted) continue;
     const Epoch epoch = records_[raw(slot)].tenancy.number();
-    // A device of 0.3.0 refuses this form, and heeds the next. To a later one that is a repeat.
-    if (!has_seat(slot, epoch)) {
-      std::ignore =
-          commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{.epoch = epoch, .slot = slot, .may_live = 1}));
-    }
-    sent.push_back(commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{epoch, slot})));
+    const SlotCommand fence{
+        .epoch = epoch, .slot = slot, .may_live = static_cast<uint8_t>(!has_seat(slot, epoch))};
+    sent.push_back(commands_.call(Op::kFenceSlot, bytes_of(fence)));
   }
   for (const Slot slot : seat_newcomers()) {
     const SlotLabel label = label_of(context_.state.members.at(slot));

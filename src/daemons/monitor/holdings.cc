@@ -1,7 +1,6 @@
 #include "daemons/monitor/holdings.h"
 
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 namespace tenure::monitor {
 namespace {
@@ -12,12 +11,6 @@ constexpr Duration kAnswerLimit = 5s;  // the agent waits 2 s for its workers
 constexpr Duration kFirstPause = 2ms;
 constexpr Duration kLongestPause = 100ms;
 
-// A worker of 0.2.0 lists "FIRST COUNT ...".
-void parse_runs(const std::string& text, std::vector<Run>& runs) {
-  std::istringstream numbers(text);
-  for (Run run; numbers >> run.first >> run.count;) runs.push_back(run);
-}
-
 WorkerHoldings parse_worker(const Json& worker) {
   WorkerHoldings holdings{.name = worker.at("name")};
   try {
@@ -25,9 +18,7 @@ WorkerHoldings parse_worker(const Json& worker) {
     holdings.busy = answer.at("busy") != 0;
     for (const Json& device : answer.at("devices")) {
       holdings.incarnations[device.at("device")] = device.at("incarnation");
-      if (device.contains("runs")) {
-        parse_runs(device.at("runs"), holdings.runs);
-      } else if (!agent::BlockList::parse(device.at("blocks").get_ref<const std::string&>(), holdings.runs)) {
+      if (!agent::BlockList::parse(device.at("blocks").get_ref<const std::string&>(), holdings.runs)) {
         return holdings;
       }
     }

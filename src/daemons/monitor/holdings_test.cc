@@ -47,10 +47,8 @@ TEST(Holdings, OfAHostWithAllOfTheLargestPoolFitOneAnswer) {
   EXPECT_LT(list.text().size() * kMaxSlots, kMostAnswerBytes);
 }
 
-TEST(Holdings, AreReadInBothFormats) {
-  for (const WorkerHoldings& worker : {answering("runs", "40 1 3 2 "), answering("blocks", "d_6_")}) {
-    EXPECT_EQ(worker.runs, (std::vector<monitor::Run>{{3, 2}, {40, 1}}));
-  }
+TEST(Holdings, AreReadAsRuns) {
+  EXPECT_EQ(answering("blocks", "d_6_").runs, (std::vector<monitor::Run>{{3, 2}, {40, 1}}));
 }
 
 TEST(Holdings, AMalformedListIsNoAnswer) {
