@@ -19,3 +19,20 @@ def test_a_value_from_the_lost_past_is_missed_though_its_writer_has_gone(configu
     cluster.wait_attached()
     assert cache.get("new") is None
     wait_until(lambda: "new" not in cache)
+
+
+def test_a_miss_from_the_lost_past_leaves_no_earlier_values_bytes_in_the_buffer(configure, open_cache):
+    cluster = configure(size="16MiB")
+    cluster.set_config("device", 0, log_size="4MiB")
+    cluster.start().tenure("silence", "60s")
+    cache, other = open_cache(cluster), open_cache(cluster, namespace="other")
+    assert cache.set("first", bytes(4096)) and other.set("secret", b"S" * 4096) and other.delete("secret")
+    writer = spawn_user(cluster)
+    assert writer.execute("result = cache.get('first')")
+    with lost_past(cluster):
+        assert writer.execute("result = cache.set('new', b'N' * 4096)")
+        writer.kill()
+    cluster.wait_attached()
+    parts = [bytearray(b"." * 4000), bytearray(b"." * 100)]
+    assert cache.get_into("new", parts) is None
+    assert b"".join(parts) == bytes(4096) + b"...."
