@@ -164,7 +164,7 @@ Worker join_agent(const Path& agent_socket) {
   const Fd signals = net::stop_signal_fd();
   for (pollfd stop{.fd = signals.get(), .events = POLLIN};;) {
     try {
-      return connect({.socket = agent_socket, .name = "cache-keeper", .cache = true});
+      return connect({.socket = agent_socket, .name = kCacheKeeperName, .cache = true});
     } catch (const Unavailable& error) {
       const bool has_values = exists(keeper_file(agent_socket, "index"));
       if (!has_values || Instant::clock::now() >= end || poll(&stop, 1, kJoinAgainAfterMs) != 0) throw;

@@ -8,6 +8,10 @@
 
 namespace tenure {
 
+// The workers' names by which an agent knows that its host's cache is in use.
+inline constexpr const char* kCacheKeeperName = "cache-keeper";
+inline constexpr const char* kCacheUserName = "cache-user";
+
 inline std::filesystem::path stem_owner_link(std::filesystem::path agent_socket) {
   return agent_socket.replace_extension(".cache-owner");
 }

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "control/pool/config_watch.h"
+#include "core/config/keeper_file.h"
 #include "core/net/off_loop.h"
 #include "core/runtime/every.h"
 
@@ -84,6 +85,7 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
                        services_.extend(agent_.sites());  // or a wrong address would swallow the notice of it
                        restore_files();
                      })),
+      watching_cache_(every(loop, CacheWatch::kInterval, [this] { cache_.look(uses_cache()); })),
       ringing_(pass_on_rings().in_background()) {
   listen();
 }
@@ -110,7 +112,14 @@ std::string Daemon::problem() const {
         "its cluster.toml on {} lacks device {}, or has a wrong address for it; copy the current file there",
         host_name(), raw(*device));
   }
-  return folder_.problem(agent_.state());
+  std::string of_folder = folder_.problem(agent_.state());
+  return of_folder.empty() ? cache_.problem() : of_folder;
+}
+
+bool Daemon::uses_cache() const {
+  return std::ranges::any_of(agent_.state().members, [](const auto& entry) {
+    return entry.second.name == kCacheUserName || entry.second.name == kCacheKeeperName;
+  });
 }
 
 // A logout can empty /dev/shm under a running agent.

@@ -8,6 +8,7 @@
 #include "core/net/loop.h"
 #include "daemons/agent/agent.h"
 #include "daemons/agent/answerer.h"
+#include "daemons/agent/cache_watch.h"
 #include "daemons/agent/pacemaker.h"
 #include "daemons/agent/run_folder.h"
 
@@ -51,6 +52,7 @@ class Daemon : private AgentEnvironment {
 
   Task<> pass_on_rings();
   void restore_files();
+  bool uses_cache() const;
   void listen();
   void accept();
   void receive(std::list<Peer>::iterator peer);
@@ -70,6 +72,7 @@ class Daemon : private AgentEnvironment {
   const cluster::Config places_;  // only `dir` and `runtime`
   const std::filesystem::path socket_;
   RunFolder folder_;
+  CacheWatch cache_{socket_};
   Fd listener_;
   std::unique_ptr<net::Loop::Watch> listening_;
   Runtime::Timer listen_again_;
@@ -85,6 +88,7 @@ class Daemon : private AgentEnvironment {
   bool restore_failed_ = false;
   Pacemaker pacemaker_;
   Task<> tending_;
+  Task<> watching_cache_;
   Task<> ringing_;
 };
 

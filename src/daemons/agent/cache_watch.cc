@@ -1,0 +1,39 @@
+#include "daemons/agent/cache_watch.h"
+
+#include "core/config/keeper_file.h"
+#include "core/net/socket.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr int kMostSilentLooks = 5;  // one keeper takes a few seconds to hand over to the next
+
+}  // namespace
+
+void CacheWatch::look(bool in_use) {
+  ++silent_looks_;
+  if (probe_) {
+    if (!net::receive_message(probe_)) return;
+    probe_ = {};
+    silent_looks_ = 0;
+  }
+  try {
+    probe_ = net::connect_unix(keeper_file(agent_socket_, "sock"));
+    shutdown(probe_.get(), SHUT_WR);
+    is_missing_ = false;
+  } catch (const std::system_error& error) {
+    const std::error_code why = error.code();
+    is_missing_ = why == std::errc::no_such_file_or_directory || why == std::errc::connection_refused;
+    const bool accepts_nobody = why == std::errc::resource_unavailable_try_again;
+    if (!accepts_nobody && !(is_missing_ && in_use)) silent_looks_ = 0;
+  }
+}
+
+std::string CacheWatch::problem() const {
+  if (silent_looks_ <= kMostSilentLooks) return "";
+  return is_missing_ ? "its cache is in use, but no keeper serves it; start or restart `tenure cache` there"
+                     : "its cache's keeper does not answer, so every set fails; resume or restart `tenure "
+                       "cache` there";
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,29 @@
+// Notices that the host's cache takes no sets, because its keeper is stalled or missing.
+//
+// It connects to the keeper and ends its own side at once. A keeper of any version answers that by hanging
+// up, from the loop that serves sets. Silence is counted in looks, so the agent's own pause is none.
+#pragma once
+
+#include "core/base/system.h"
+
+namespace tenure::agent {
+
+class CacheWatch {
+ public:
+  static constexpr Duration kInterval = 1s;
+
+  explicit CacheWatch(std::filesystem::path agent_socket) : agent_socket_(std::move(agent_socket)) {}
+
+  // To be called every kInterval. Unless the cache is `in_use`, it needs no keeper.
+  void look(bool in_use);
+  // With the next step. Empty if all is well.
+  std::string problem() const;
+
+ private:
+  const std::filesystem::path agent_socket_;
+  Fd probe_;
+  bool is_missing_ = false;
+  int silent_looks_ = 0;
+};
+
+}  // namespace tenure::agent
