@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <future>
 
+#include "core/base/time_namespace.h"
+
 namespace tenure::cache {
 namespace {
 
@@ -41,13 +43,12 @@ std::nullptr_t retire_unmapped(const Fd& file) {
   return nullptr;
 }
 
-uint64_t time_of_use() { return Instant::clock::now().time_since_epoch().count(); }
-
 }  // namespace
 
-Index::Index(std::filesystem::path path, Fd descriptor, uint32_t mapped_entries)
+Index::Index(std::filesystem::path path, Fd descriptor, Duration clock_lead, uint32_t mapped_entries)
     : path_(std::move(path)),
       descriptor_(std::move(descriptor)),
+      clock_lead_(clock_lead),
       mapped_entries_(mapped_entries),
       mapping_(descriptor_, mapped_entries == kMaxEntries
                                 ? sizeof(IndexFile)
@@ -65,6 +66,7 @@ bool Index::stands() const {
 }
 
 std::unique_ptr<Index> Index::open(const std::filesystem::path& path, Use use) {
+  const Duration lead = monotonic_lead();
   Fd file = open_if_there(path);
   IndexPreamble preamble{};
   if (!file || pread(file.get(), &preamble, sizeof preamble, 0) != sizeof preamble) return nullptr;
@@ -74,13 +76,13 @@ std::unique_ptr<Index> Index::open(const std::filesystem::path& path, Use use) {
                                    preamble.version, kVersion));
   }
   if (size_of(file) != sizeof(IndexFile)) return retire_unmapped(file);
-  if (use == Use::kAny) return std::unique_ptr<Index>(new Index(path, std::move(file)));
+  if (use == Use::kAny) return std::unique_ptr<Index>(new Index(path, std::move(file), lead));
   uint32_t used = 0;
   checked(pread(file.get(), &used, sizeof used, offsetof(IndexHeader, entries_used)),
           "cannot read the index");
   try {
     return std::unique_ptr<Index>(
-        new Index(path, std::move(file), std::min(used, kMaxEntries - kSpareEntries) + kSpareEntries));
+        new Index(path, std::move(file), lead, std::min(used, kMaxEntries - kSpareEntries) + kSpareEntries));
   } catch (const std::system_error&) {
     return retire_unmapped(open_if_there(path));  // which erases everything
   }
@@ -107,13 +109,13 @@ std::unique_ptr<const Index> Index::map(const std::filesystem::path& path, Use u
 }
 
 std::unique_ptr<Index> Index::create(const std::filesystem::path& path) {
-  if (Fd old = open_if_there(path)) Index(path, std::move(old)).retire();
+  if (Fd old = open_if_there(path)) Index(path, std::move(old), {}).retire();
   std::filesystem::remove(path);
   Fd file = open_file(path, O_RDWR | O_CREAT | O_EXCL);
   checked(ftruncate(file.get(), sizeof(IndexFile)), "cannot size " + path.string());
   // Otherwise a full file system would end a user with SIGBUS.
   checked(fallocate(file.get(), 0, 0, offsetof(IndexFile, entries)), "cannot allocate " + path.string());
-  std::unique_ptr<Index> index(new Index(path, std::move(file)));
+  std::unique_ptr<Index> index(new Index(path, std::move(file), monotonic_lead()));
   IndexHeader& header = index->header();
   randombytes_buf(&header.id, sizeof header.id);
   randombytes_buf(header.secret.data(), header.secret.size());
@@ -233,6 +235,14 @@ bool Index::update(EntryRef ref, Change change) const {
     if (shared.compare_exchange_weak(word, change(word))) return true;
   }
   return false;
+}
+
+uint64_t Index::time_of_use() const {
+  return (Instant::clock::now() - clock_lead_).time_since_epoch().count();
+}
+
+Instant Index::last_use(EntryId id) const {
+  return Instant(Duration(static_cast<int64_t>(entry(id).used % kUnfinished + clock_lead_.count())));
 }
 
 void Index::touch(EntryRef ref) const {

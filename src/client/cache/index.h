@@ -66,6 +66,7 @@ class Index {
   void touch(EntryRef ref) const;
   // A writer's sign of life. It does nothing once the writer has finished.
   void touch_unfinished(EntryRef ref) const;
+  Instant last_use(EntryId id) const;  // by this process's clock
   // Between these two the keeper avoids reusing the value's bytes. False if it has reused them all the same.
   bool begin_read(EntryRef ref) const;
   bool end_read(EntryRef ref) const;
@@ -130,7 +131,8 @@ class Index {
   };
   using SeenEntries = absl::InlinedVector<SeenEntry, 2>;
 
-  Index(std::filesystem::path path, Fd descriptor, uint32_t mapped_entries = kMaxEntries);
+  Index(std::filesystem::path path, Fd descriptor, Duration clock_lead,
+        uint32_t mapped_entries = kMaxEntries);
 
   PieceLink& link(LinkId id) const { return file_.links[raw(id) % kMaxLinks]; }
   std::atomic<EntryId>& bucket_of(const HashedKey& name) const {
@@ -144,6 +146,7 @@ class Index {
   uint32_t checksum(EntryId id) const;
   std::atomic<ValuePiece>* digest_place(const Location& location) const;  // null if it has none
 
+  uint64_t time_of_use() const;
   // The key's entries, newest first.
   SeenEntries walk(const HashedKey& name) const;
   bool is_silent(const Location& location, Duration patience) const;
@@ -155,6 +158,7 @@ class Index {
 
   const std::filesystem::path path_;
   Fd descriptor_;
+  const Duration clock_lead_;      // of this process's over the machine's
   struct stat identity_ {};        // of the file
   const uint32_t mapped_entries_;  // the later tables are mapped only if all are
   IndexMapping mapping_;

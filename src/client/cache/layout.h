@@ -97,7 +97,7 @@ struct IndexEntry {
   std::atomic<uint64_t> state;
   std::array<std::atomic<uint64_t>, 2> hash;
   std::atomic<NamespaceId> space;
-  std::atomic<uint64_t> used;  // nanoseconds of the monotonic clock
+  std::atomic<uint64_t> used;  // nanoseconds of the machine's monotonic clock
   std::atomic<uint64_t> size;
   std::atomic<ValuePiece> piece;  // the first, unless the size is 0
   std::atomic<EntryId> next;      // in its bucket, newest first; or in the list of unused entries

@@ -7,9 +7,9 @@ DeviceClock DeviceClock::behind_wall(Duration wall_lead) {
   DeviceClock clock;
   Duration tightest = Duration::max();
   for (int attempt = 0; attempt < 3; ++attempt) {
-    const Instant before = std::chrono::steady_clock::now();
+    const Instant before = machine_now();
     const DeviceTime wall = std::chrono::system_clock::now();
-    const Instant after = std::chrono::steady_clock::now();
+    const Instant after = machine_now();
     if (after - before >= tightest) continue;
     tightest = after - before;
     clock.origin = wall - before.time_since_epoch() - wall_lead;

@@ -3,15 +3,21 @@
 // either.
 #pragma once
 
-#include "core/base/units.h"
+#include "core/base/time_namespace.h"
 
 namespace tenure::log {
+
+// The same for the next server, though that may run in another container.
+inline Instant machine_now() {
+  static const Duration kLead = monotonic_lead();
+  return Instant::clock::now() - kLead;
+}
 
 struct DeviceClock {
   // The clock that is now `wall_lead` behind the wall clock.
   static DeviceClock behind_wall(Duration wall_lead = {});
 
-  DeviceTime now() const { return origin + std::chrono::steady_clock::now().time_since_epoch(); }
+  DeviceTime now() const { return origin + machine_now().time_since_epoch(); }
   // How far the wall clock is ahead, in whole milliseconds. It is `last` unless the wall clock has stepped.
   Duration wall_lead(Duration last = {}) const;
 
