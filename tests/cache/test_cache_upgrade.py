@@ -1,17 +1,20 @@
-"""Programs and keepers of version 0.3.0 share a host's cache with those of this one."""
+"""Programs and keepers of version 0.4.0 share a host's cache with those of this one."""
 
 import os
 import signal
+import socket
+import struct
 
 import pytest
 
-import tenure
 from harness import is_running, pause, wait_until
-from keepers import stop_keeper
+from keepers import index_of, overwrite, stop_keeper
 from tenure.cache import Cache
-from values import MIB, program
+from values import MIB, program, value_of
 
 pytestmark = [pytest.mark.release_only, pytest.mark.timeout(1800)]  # the first may have to build that release
+PREVIOUS = "c1818ccc"
+SEALED = 352  # in the index
 
 
 def test_values_outlast_a_keeper_of_the_last_release_between_two_of_this(configure, open_cache):
@@ -26,7 +29,7 @@ for turn in range(300):
     cache.set("counter", b"x" * (1 + turn % 7))
     cache.set(f"turn-{turn}", b"x")
 print(cache.stats().keeper_pid)"""
-    with program(source, cluster.dir, release="ce9eb04") as user:
+    with program(source, cluster.dir, release=PREVIOUS) as user:
         keeper = int(user.stdout.read())
     os.kill(keeper, signal.SIGTERM)
     wait_until(lambda: not is_running(keeper))
@@ -38,7 +41,7 @@ def test_a_program_of_the_last_release_shrinks_a_namespace_to_its_capacity(one_c
     first.set_many((str(number), bytes(MIB)) for number in range(32))
     first.close()
     source = "cache = Cache(sys.argv[1], 0, capacity=8 << 20)\ninput('ready\\n')"
-    with program(source, one_cluster.dir, release="ce9eb04") as user:
+    with program(source, one_cluster.dir, release=PREVIOUS) as user:
         user.stdout.readline()
         wait_until(lambda: watcher.stats().value_bytes == 8 * MIB)
 
@@ -68,12 +71,12 @@ def test_programs_of_two_releases_that_use_one_linked_socket_share_a_cache(
     assert open_cache(one_cluster).set("replaced", b"earlier")
     if first == "new":
         Cache(socket=link).close()
-    with program(LINKED_USER, link, release="ce9eb04") as user:
+    with program(LINKED_USER, link, release=PREVIOUS) as user:
         assert ask(user, "cache.set_many({'deleted': b'old', 'replaced': b'old'})") == "[True, True]"
         with Cache(socket=link, timeout=20) as cache:
             cache.delete("deleted")
             assert ask(user, "cache.get('deleted')") == "None"
-            assert cache.get("replaced") == (b"old" if first == "new" else None)
+            assert cache.get("replaced") == b"old"
             wait_until(lambda: ask(user, "cache.set('key', b'old')") == "True")
             assert cache.get("key") == b"old"
             os.kill(keeper := cache.stats().keeper_pid, signal.SIGTERM)
@@ -83,16 +86,61 @@ def test_programs_of_two_releases_that_use_one_linked_socket_share_a_cache(
             assert ask(user, "cache.get('key')") == "b'new'"
 
 
-@pytest.mark.parametrize("ending", [signal.SIGCONT, signal.SIGKILL])
-def test_no_cache_opens_while_an_old_keeper_stays_beside_its_link(one_cluster, open_cache, link, ending):
-    open_cache(one_cluster)
-    with program(LINKED_USER, link, release="ce9eb04") as user:
+def test_no_value_is_lost_while_users_of_two_releases_run_through_an_upgrade_and_back(
+    one_cluster, open_cache
+):
+    def stop(keeper):
+        os.kill(keeper, signal.SIGTERM)
+        wait_until(lambda: not is_running(keeper))
+
+    def both_work(turn):
+        wait_until(lambda: cache.set(f"new-{turn}", b"new"))
+        wait_until(lambda: ask(user, f"cache.set('old-{turn}', b'old')") == "True")
+        assert cache.delete(f"doomed-{turn}")
+        expected.update({f"new-{turn}": b"new", f"old-{turn}": b"old", f"doomed-{turn}": None})
+        assert cache.get_many(expected) == [*expected.values()]
+        assert ask(user, f"cache.get_many({[*expected]})") == str([*expected.values()])
+
+    expected = {f"doomed-{number}": value_of(number, 1000) for number in range(20)}
+    with program(LINKED_USER, one_cluster.runtime / "host-0.sock", release=PREVIOUS) as user:
+        assert ask(user, f"all(cache.set_many({expected}))") == "True"
+        cache = open_cache(one_cluster)
+        both_work(0)
+        pause(user.pid)  # whoever runs starts the next keeper
+        stop(cache.stats().keeper_pid)
+        wait_until(cache.stats)
+        user.send_signal(signal.SIGCONT)
+        both_work(1)
+        stop_keeper(cache)()
+        wait_until(lambda: ask(user, "cache.stats()") != "None")
+        cache = open_cache(one_cluster)
+        both_work(2)
+
+
+def test_links_that_the_last_release_left_lead_to_no_other_hosts_cache(one_cluster, open_cache):
+    assert open_cache(one_cluster).set("key", b"of host 0")
+    for suffix in ["index", "sock", "lock"]:
+        (one_cluster.runtime / f"host-1.cache.{suffix}").symlink_to(f"host-0.cache.{suffix}")
+    with Cache(one_cluster.dir, 1, timeout=20) as cache:
+        assert "key" not in cache and cache.set("key", b"of host 1")
+
+
+def test_a_keeper_that_writes_no_checksums_as_before_0_4_0_is_refused(one_cluster, open_cache, caplog):
+    with program(LINKED_USER, one_cluster.runtime / "host-0.sock", release=PREVIOUS) as user:
         assert ask(user, "cache.set('key', b'old')") == "True"
-        pause(keeper := int(ask(user, "cache.stats().keeper_pid")))
-        try:
-            with pytest.raises(tenure.Unavailable, match="second cache"):
-                Cache(socket=link)
-        finally:
-            os.kill(keeper, ending)
-        Cache(socket=link).close()
-        assert ask(user, "cache.get('key')") == "None"
+        overwrite(one_cluster, SEALED, bytes(8))
+        cache = open_cache(one_cluster)
+        assert (cache.get("key"), cache.set("other", b"new")) == (None, False)
+        assert "0.3.0 or earlier: upgrade it" in caplog.text
+
+
+def test_a_user_that_greets_as_before_0_4_0_is_refused(one_cluster, open_cache):
+    open_cache(one_cluster)
+    with (
+        index_of(one_cluster).open("rb") as index,
+        socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as user,
+    ):
+        user.connect(str(index_of(one_cluster).with_suffix(".sock")))
+        user.send(struct.pack("<II8s24x", 2, 1, index.read(24)[16:]))
+        assert user.recv(64) == b""
+    assert "0.3.0: upgrade it" in index_of(one_cluster).with_suffix(".log").read_text()

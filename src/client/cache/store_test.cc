@@ -383,15 +383,15 @@ TEST(Store, NoFlippedBitOfAValuesPlaceLeadsAReaderOrTheKeeperToOtherBytes) {
   EXPECT_THROW(cache.store->collect_erased(), std::out_of_range);
 }
 
-TEST(Store, ChecksumsThatAKeeperOf030LeftStaleAreIgnoredUntilTheNextKeeperRenewsThem) {
+TEST(Store, AnIndexThatAnEarlierReleaseLeftIsSealedByTheNextKeeper) {
   TestCache cache;
   ASSERT_TRUE(cache.set("a", 100));
   IndexEntry& entry = cache.index->entry(cache.find("a")->entry.id());
   cache.store->close();
-  entry.state += 2 * state::kVersionStep;  // that keeper reuses the entry
+  cache.index->header().sealed = 0;
+  entry.state += 2 * state::kVersionStep;  // its keeper reused the entry, and wrote no checksum
   entry.size = 50;
   entry.piece = ValuePiece(BlockId{0}, 0, 50);
-  EXPECT_EQ(cache.present("a"), "a");
   cache.store.emplace(*cache.index, cache.supply, cache.supply.held);
   EXPECT_EQ(cache.present("a"), "a");
   entry.piece = ValuePiece(BlockId{0}, 64, 50);
