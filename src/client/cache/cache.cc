@@ -5,7 +5,6 @@
 
 #include "client/cache/call.h"
 #include "client/cache/host_socket.h"
-#include "client/cache/linked_socket.h"
 #include "client/cache/reading.h"
 #include "client/cache/writing.h"
 
@@ -31,7 +30,7 @@ CacheOptions checked(CacheOptions options) {
   const std::filesystem::path named =
       agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head});
   options.socket = cache::real_socket(named);
-  cache::unite_caches(named, options.socket);
+  remove_keeper_links(options.socket);
   return options;
 }
 

@@ -154,7 +154,7 @@ void HostAccess::connect(Duration timeout, Duration patience) {
         KeeperLink::starting(agent_socket_, keeper_command_, std::min(kStartTimeout, patience), interrupted_);
     if (view().worker == nullptr) {
       auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_,
-                                                              .name = "cache-user",
+                                                              .name = kCacheUserName,
                                                               .timeout = std::min(kJoinTimeout, patience),
                                                               .interrupted = interrupted_}));
       // A slot is kept only if the keeper had its own meanwhile. It may be the one that the next keeper
@@ -183,6 +183,10 @@ void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
   {
     const MutexLock lock(mutex_);
     if (!index()) throw NoKeeper("the keeper has no index");
+    if (index_->header().sealed == 0) {
+      throw NoKeeper(link->has_ended() ? "the keeper has gone"
+                                       : "the keeper is of 0.3.0 or earlier: upgrade it");
+    }
     keeper_dead_ = false;
     hello.index = index_->header().id;
     stated = stated_capacities();

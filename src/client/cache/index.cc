@@ -192,9 +192,7 @@ uint32_t Index::checksum(EntryId id) const {
   return static_cast<uint32_t>(sum) | 1;
 }
 
-bool Index::is_intact(EntryId id) const {
-  return header().sealing == 0 || stored_checksum(id) == checksum(id);
-}
+bool Index::is_intact(EntryId id) const { return stored_checksum(id) == checksum(id); }
 
 bool Index::is_withdrawn(EntryRef ref) const {
   const uint64_t word = entry(ref.id()).state;
@@ -296,9 +294,7 @@ bool Index::finish(EntryRef ref) const {
 }
 
 void Index::invalidate(EntryRef ref) const {
-  // A keeper of 0.3.0 would take the mark for readers, and evict other values while it waited for them.
-  const uint64_t mark = header().sealing != 0 || header().offers != 0 ? state::kErased : 0;
-  if (!update(ref, [mark](uint64_t word) { return (word & ~state::kValid) | mark; })) return;
+  if (!update(ref, [](uint64_t word) { return (word & ~state::kValid) | state::kErased; })) return;
   const uint32_t chunk = raw(ref.id()) / kChunkEntries;
   header().erased[chunk / 64] |= uint64_t{1} << chunk % 64;
   header().any_erased = 1;

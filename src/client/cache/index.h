@@ -72,7 +72,7 @@ class Index {
   bool end_read(EntryRef ref) const;
   void count_gets(uint64_t hits, uint64_t misses) const;
 
-  // Whether the entry's key, size and pieces agree with its checksum, if the keeper writes any.
+  // Whether the entry's key, size and pieces agree with its checksum.
   bool is_intact(EntryId id) const;
   bool is_unfinished(EntryId id) const { return (entry(id).used & kUnfinished) != 0; }
   // Whether the entry has been made invalid, and not yet reused.

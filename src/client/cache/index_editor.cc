@@ -81,24 +81,12 @@ bool IndexEditor::find_unused_entry() {
 
 void IndexEditor::seal(EntryId id) { index_.stored_checksum(id) = index_.checksum(id); }
 
-uint64_t IndexEditor::sum_of_versions() const {
-  uint64_t sum = 0;
-  index_.for_each_entry([&](EntryId /*id*/, uint64_t word) { sum += word / state::kVersionStep; });
-  return sum;
-}
-
-void IndexEditor::begin_sealing() {
-  if (index_.header().sealed_versions != sum_of_versions()) {
-    index_.for_each_entry([this](EntryId id, uint64_t word) {
-      if ((word & state::kStored) != 0) seal(id);
-    });
-  }
-  index_.header().sealing = 1;
-}
-
-void IndexEditor::end_sealing() {
-  index_.header().sealed_versions = sum_of_versions();
-  index_.header().sealing = 0;
+void IndexEditor::seal_once() {
+  if (index_.header().sealed != 0) return;
+  index_.for_each_entry([this](EntryId id, uint64_t word) {
+    if ((word & state::kStored) != 0) seal(id);
+  });
+  index_.header().sealed = 1;
 }
 
 std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
@@ -172,7 +160,8 @@ void IndexEditor::set_permit(BlockId id, const Permit& permit) {
 
 void IndexEditor::check_file() const {
   expect_sound(lseek(index_.descriptor_.get(), 0, SEEK_END) == sizeof(IndexFile) && !index_.is_retired() &&
-               index_.header().offers == 0 && index_.header().entries_used <= kMaxEntries);
+               index_.header().offers == 0 && index_.header().sealed != 0 &&
+               index_.header().entries_used <= kMaxEntries);
 }
 
 std::vector<uint32_t> IndexEditor::take_erased_chunks() {

@@ -17,9 +17,8 @@ class IndexEditor {
   // Links an entry that is valid and being written. Nothing if there are too few links for its pieces.
   // REQUIRES: find_unused_entry().
   std::optional<EntryRef> add(const HashedKey& name, uint64_t size, std::span<const ValuePiece> pieces);
-  // Between these two, every entry that is in use has a checksum.
-  void begin_sealing();
-  void end_sealing();
+  // Gives every value a checksum, if an earlier release left the index.
+  void seal_once();
   // Makes a reservation's writer fail. False if the writer has finished.
   bool revoke(EntryRef ref);
   // Unlinks the entry, and makes its readers fail. Its bytes may be reused afterwards.
@@ -45,7 +44,6 @@ class IndexEditor {
   template <typename Table>
   void trim(const Table& table, uint32_t used) const;
   void seal(EntryId id);
-  uint64_t sum_of_versions() const;
   std::optional<LinkId> add_link(ValuePiece piece, LinkId next);
   void remove_links(LinkId first);
 

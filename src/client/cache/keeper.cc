@@ -11,7 +11,6 @@
 #include <csignal>
 
 #include "client/cache/host_socket.h"
-#include "client/cache/linked_socket.h"
 #include "client/cache/sessions.h"
 #include "core/net/socket.h"
 
@@ -179,7 +178,7 @@ void run_keeper(const Path& named_socket, bool on_demand) {
   survive_hangups(on_demand);
   poll_until(kDefaultTimeout, 20ms, [&] { return is_socket(named_socket); });  // the agent may be starting
   const Path agent_socket = real_socket(named_socket);
-  unite_caches(named_socket, agent_socket);
+  remove_keeper_links(agent_socket);
   claim_keeper_stem(agent_socket);
   const Path service_path = keeper_file(agent_socket, "service");
   const Path lock_path = keeper_file(agent_socket, "lock");

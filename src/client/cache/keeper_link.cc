@@ -62,7 +62,7 @@ KeeperLink::KeeperLink(const Path& agent_socket) {
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::wrong_protocol_type) {
       throw std::runtime_error(
-          fmt::format("the keeper speaks version 1, and this library version {}: restart it", kVersion));
+          fmt::format("the keeper speaks version 1, and this library version {}: upgrade it", kVersion));
     }
     if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::connection_refused)
       throw;

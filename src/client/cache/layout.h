@@ -106,7 +106,7 @@ struct IndexEntry {
 static_assert(sizeof(IndexEntry) == 64);
 
 // A value's chain ends with one more link, whose `piece` is the digest of its bytes. It is this until the
-// writer has put that there, which one of 0.3.0 never does. A keeper of 0.3.0 adds no such link.
+// writer has put that there. A value that 0.3.0 stored may lack the digest, or the link.
 inline ValuePiece no_digest(EntryRef ref) { return std::bit_cast<ValuePiece>(~std::bit_cast<uint64_t>(ref)); }
 
 struct PieceLink {
@@ -155,10 +155,8 @@ struct IndexHeader {
   EntryId unused_entries;
   LinkId unused_links;
   uint64_t evictions;
-  // A keeper of 0.3.0 reuses entries and leaves their checksums. So these hold only while a later one serves,
-  // and after it for as long as the entries' versions keep the sum that it noted.
-  std::atomic<uint64_t> sealing;
-  uint64_t sealed_versions;
+  std::atomic<uint64_t> sealed;  // every entry has a checksum. A keeper of 0.4.0 clears it as it stops
+  uint64_t unused;               // and writes this
 
   alignas(64) std::atomic<uint32_t> any_erased;
   // Hints, by which the keeper finds the entries that users have made invalid.

@@ -71,6 +71,7 @@ class Sessions {
   std::unique_ptr<net::Loop::Watch> listening_;
   net::Spinner spinner_;
   uint64_t turns_ = 0;
+  bool met_old_user_ = false;
   Instant last_reservation_{};
   Instant poll_until_{};
   const Instant all_back_at_;            // when the last keeper's users have stated their capacities again

@@ -31,4 +31,14 @@ inline std::filesystem::path keeper_file(std::filesystem::path agent_socket, con
   return agent_socket += ".keeper." + suffix;
 }
 
+// Version 0.4.0 leaves these beside a link to a socket. Once a real socket has that path, they would lead its
+// users to another host's cache.
+inline void remove_keeper_links(const std::filesystem::path& agent_socket) {
+  for (const char* suffix : {"index", "sock", "lock"}) {
+    const std::filesystem::path file = keeper_file(agent_socket, suffix);
+    if (std::error_code absent_or_forbidden; is_symlink(file, absent_or_forbidden))
+      remove(file, absent_or_forbidden);
+  }
+}
+
 }  // namespace tenure
