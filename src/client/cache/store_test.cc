@@ -133,6 +133,15 @@ TEST(Store, ValuesOfRealSizesFillNearlyAllThatIsClaimed) {
   }
 }
 
+TEST(Store, NoValueIsPlacedInASpoiledBlockThatIsReleasedForIt) {
+  TestCache cache;
+  cache.supply.share = 4;
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(cache.set(key, kBlockBytes));
+  cache.store->abandon(cache.reserve("cut short", kBlockBytes * 3 / 4), Store::Stores::kMayLand);
+  ASSERT_TRUE(cache.set("next", kBlockBytes));
+  expect_apart(cache);
+}
+
 TEST(Store, MixedSizesUnderChurnStillPackAndStayInFewPieces) {
   TestCache cache;
   cache.supply.share = 512;
