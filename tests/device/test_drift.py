@@ -8,6 +8,7 @@ import time
 import pytest
 
 import tenure
+from clocks import with_clock_ahead
 from harness import TENURE, Daemon, copy_live, run, wait_until
 from monitoring import has_problems
 from wiretap import Link
@@ -213,6 +214,17 @@ def test_a_suspension_lasts_as_long_by_every_devices_clock(configure, tmp_path, 
     assert (cluster.host(1)["incarnations"], cluster.host(1)["last_fence"]) == (before, None)
     cluster.tenure("silence", "--resume")
     wait_until(lambda: cluster.host(1)["state"] == "fenced")
+
+
+def test_a_devices_clock_carries_on_in_a_container_with_another_monotonic_clock(configure):
+    cluster = configure().start()
+    cluster.tenure("silence", "--suspend", "10m")
+    cluster.devices[0].argv[:0] = with_clock_ahead(100_000)
+    cluster.devices[0].restart()
+    cluster.wait_attached()
+    left = cluster.status()["suspended_s"]
+    cluster.devices[0].kill()  # `unshare` passes no other signal on
+    assert left and 500 < left < 602
 
 
 def test_a_path_that_loses_large_packets_is_named(tapped, monkeypatch):
