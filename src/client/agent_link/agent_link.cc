@@ -53,9 +53,9 @@ void AgentLink::Parts::connect() {
   join();
 }
 
-// If it cannot be sent, the socket is about to report a hang-up. An agent of version 0.2 needs `stands_in`.
+// If it cannot be sent, the socket is about to report a hang-up.
 void AgentLink::Parts::join() {
-  Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}};
+  Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}};
   if (head) fields["head"] = *head;
   post(socket, "join", std::move(fields));
 }
@@ -66,8 +66,11 @@ void AgentLink::Parts::take_lock(Letter& letter) {
   // The kernel drops a descriptor that this process has no room for.
   if (!letter.passed)
     return hang_up("this process has too many open files to take one from the agent", false);
+  // If it kept the file open, the lock would outlive this process.
+  if (!letter.fields.value("unshared", false))
+    return hang_up("the agent is too old for this library; upgrade the agent", true);
   use = letter.fields.at("use");
-  if (!lock.take(std::move(letter.passed), letter.fields.value("unshared", false))) {
+  if (!lock.take(std::move(letter.passed))) {
     return hang_up("cannot lock the file from the agent: " + std::generic_category().message(errno), false);
   }
   join();

@@ -42,12 +42,12 @@ LifeLock::~LifeLock() {
 
 std::unique_lock<std::mutex> LifeLock::hold_off_forks() { return std::unique_lock(all().mutex); }
 
-bool LifeLock::take(Fd file, bool unshared) {
+bool LifeLock::take(Fd file) {
   file_ = std::move(file);
   struct flock whole {
     .l_type = F_WRLCK, .l_whence = SEEK_SET
   };
-  return fcntl(file_.get(), unshared ? F_OFD_SETLK : F_SETLK, &whole) == 0;
+  return fcntl(file_.get(), F_OFD_SETLK, &whole) == 0;
 }
 
 }  // namespace tenure::agent

@@ -19,9 +19,8 @@ class LifeLock {
 
   // Hold this from before the file is received until it is taken, or a child could keep a copy.
   static std::unique_lock<std::mutex> hold_off_forks();
-  // Drops any earlier lock. Unless the descriptor is `unshared` with the agent, only a POSIX lock would show.
-  // False, with errno, if it cannot be had.
-  bool take(Fd file, bool unshared);
+  // Drops any earlier lock. False, with errno, if it cannot be had.
+  bool take(Fd file);
 
  private:
   Fd file_;

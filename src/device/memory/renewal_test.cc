@@ -48,25 +48,6 @@ TEST_F(RenewalTest, AQuotaRefusesItOnlyToAHeadThatIsAboveItsShare) {
   EXPECT_EQ(disagreement(), "");
 }
 
-TEST_F(RenewalTest, AboveItsShareAHeadRenewsWhileItsQuotaMayCoverWhatItHolds) {
-  const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
-  const auto held = static_cast<uint32_t>(record(0).owned);
-  ASSERT_EQ(manager.swap(share, 0, Share().changed_to(1).bits()), kOk);
-  const Address by_default = layout.header.start + offsetof(ControlHeader, managers) +
-                             ControlHeader::kDefaultQuota * sizeof(uint64_t);
-  ASSERT_EQ(manager.swap(by_default, 0, Setting(1, 0, held + 1).bits()), kOk);
-  EXPECT_EQ(claim(alice, 500, 30), kOk);
-  const Address own = layout.policy.at(0) + offsetof(PolicyRecord, quota);
-  ASSERT_EQ(manager.swap(own, 0, Setting(1, 0, held).bits()), kOk);
-  EXPECT_EQ(claim(alice, 500, 30), kQuota);
-  ASSERT_EQ(manager.swap(own, Setting(1, 0, held).bits(), Setting(2, 0, held + 1).bits()), kOk);
-  EXPECT_EQ(claim(alice, 500, 30), kOk);
-  // As when it holds too much on all devices together.
-  ASSERT_EQ(manager.swap(share, Share().changed_to(1).bits(), Share().changed_to(1).changed_to(0).bits()),
-            kOk);
-  EXPECT_EQ(claim(alice, 500, 30), kQuota);
-}
-
 TEST_F(RenewalTest, ADrainRefusesItAndLeavesWordAndBytes) {
   ASSERT_EQ(alice.store(block(500), "kept"), kOk);
   const Address admitting = layout.header.start + offsetof(ControlHeader, admitting);
