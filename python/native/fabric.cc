@@ -6,6 +6,7 @@
 
 #include "binding.h"
 #include "core/base/mutex.h"
+#include "core/base/owning_process.h"
 #include "core/base/units.h"
 
 namespace tenure::python {
@@ -21,12 +22,12 @@ class SharedFabric {
   SharedFabric(const SharedFabric&) = delete;
   SharedFabric& operator=(const SharedFabric&) = delete;
   ~SharedFabric() {
-    if (getpid() != process_) std::ignore = fabric_.release();
+    if (!process_.is_this()) std::ignore = fabric_.release();
   }
 
   template <typename Use>
   auto use(Use use) {
-    if (getpid() != process_) {
+    if (!process_.is_this()) {
       throw Error(Failure::kUnavailable,
                   "this Fabric belongs to the parent process; make another after a fork");
     }
@@ -37,7 +38,7 @@ class SharedFabric {
   }
 
  private:
-  const pid_t process_ = getpid();
+  const OwningProcess process_;
   Mutex mutex_;
   std::unique_ptr<Fabric> fabric_ ABSL_PT_GUARDED_BY(mutex_);
 };

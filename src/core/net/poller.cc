@@ -22,7 +22,7 @@ Poller::Entry::~Entry() {
   if (poller_.entries_[fd_] != this) return;
   poller_.entries_[fd_] = nullptr;
   // A forked child shares its parent's epoll set.
-  if (getpid() == poller_.owner_) control(EPOLL_CTL_DEL);
+  if (poller_.process_.is_this()) control(EPOLL_CTL_DEL);
 }
 
 void Poller::Entry::want(uint32_t events) {
@@ -37,7 +37,6 @@ int Poller::Entry::control(int operation) const {
 Poller::Poller()
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll set")),
       bell_(make_eventfd()),
-      owner_(getpid()),
       events_(16),
       bell_entry_(*this, bell_.get(), EPOLLIN, [this](uint32_t /*events*/) {
         eventfd_t count = 0;

@@ -8,6 +8,7 @@
 #include <functional>
 #include <vector>
 
+#include "core/base/owning_process.h"
 #include "core/base/system.h"
 #include "core/base/units.h"
 
@@ -56,7 +57,7 @@ class Poller {
 
   const Fd epoll_;
   const Fd bell_;
-  const pid_t owner_;
+  const OwningProcess process_;
   std::atomic<bool> woken_ = false;
   std::vector<Entry*> entries_;  // by descriptor
   uint32_t serials_ = 0;
