@@ -37,7 +37,7 @@ void Host::clone(const Host& original) {
   for (const auto& [use, user] : original.users_) {
     User& copy = start_worker(use);
     world_.network.clone(user->process, copy.process);
-    if (!user->grant().devices.empty()) copy.take(user->grant());
+    if (!user->grant().devices.empty()) copy.take(with_testimonies(user->grant()));
   }
   start_agent();
   world_.network.clone(original.daemon_->process, daemon_->process);
@@ -54,6 +54,7 @@ void Host::power_off(std::optional<Time> boot_at) {
   saved_ = {};
   older_.clear();
   parts_.clear();
+  testimonies_ = {};
   world_.alibis.impair(head, std::nullopt, boot_at.value_or(Time::max()));
   if (boot_at) while_on(*boot_at, [this] { boot(); });
 }
@@ -173,10 +174,17 @@ bool Host::save(const agent::State& state) {
   return true;
 }
 
+Grant Host::with_testimonies(Grant grant) {
+  std::shared_ptr<Testimonies>& file = testimonies_[raw(grant.slot)];
+  if (!file) file = std::make_shared<Testimonies>();
+  grant.testimonies = file;
+  return grant;
+}
+
 void Host::grant(agent::Use use, const Grant& grant) {
   if (!lives(use) || !daemon_->connected.contains(use)) return;
   User& user = *users_.at(use);
-  user.process.post(kSocketDelay, [this, use, &user, grant] {
+  user.process.post(kSocketDelay, [this, use, &user, grant = with_testimonies(grant)] {
     stand_ins_.at(use).update(grant);
     user.take(grant);
   });

@@ -49,11 +49,13 @@ class Host final : private agent::AgentEnvironment {
 
   bool save(const agent::State& state) override;
   bool lives(agent::Use use) override { return users_.contains(use); }
+  const Testimonies* testimonies(Slot slot) override { return testimonies_[raw(slot)].get(); }
   void grant(agent::Use use, const Grant& grant) override;
   void ping(agent::Use use) override;
   void ring(DeviceIndex device) override;
   void report(const std::string& event) override;
 
+  Grant with_testimonies(Grant grant);
   void start_agent();
   // `then` runs once the agent has exited.
   void terminate(const std::function<void()>& then);
@@ -72,6 +74,7 @@ class Host final : private agent::AgentEnvironment {
   Time saves_fail_until_{};
   std::vector<agent::State> older_;           // what it saved before, since it booted
   std::map<agent::Use, agent::State> parts_;  // in the workers' own files
+  std::array<std::shared_ptr<Testimonies>, kMaxSlots> testimonies_;
   std::map<agent::Use, std::unique_ptr<User>> users_;
   std::map<agent::Use, agent::StandIn> stand_ins_;
   std::optional<Daemon> daemon_;

@@ -6,7 +6,9 @@
 #include "client/agent_link/life_lock.h"
 #include "client/agent_link/messages.h"
 #include "client/agent_link/stand_in.h"
+#include "client/agent_link/testimony_file.h"
 #include "core/base/link_trouble.h"
+#include "core/base/owning_process.h"
 #include "core/net/socket.h"
 
 namespace tenure::agent {
@@ -14,6 +16,8 @@ namespace {
 
 constexpr Duration kRetry = 20ms;
 constexpr Duration kRetryIfRefused = 100ms;
+// The kernel drops a descriptor that this process has no room for.
+constexpr const char* kNoDescriptor = "this process has too many open files to take one from the agent";
 
 }  // namespace
 
@@ -28,7 +32,7 @@ struct AgentLink::Parts {
   const std::filesystem::path path;
   const std::string name;
   const Events events;
-  const pid_t process = getpid();
+  const OwningProcess process{};
 
   std::unique_ptr<StandIn> stand_in = std::make_unique<StandIn>(loop);
   Fd socket;
@@ -36,6 +40,7 @@ struct AgentLink::Parts {
   Runtime::Timer retry;
   LinkTroubles agents_troubles;
   uint64_t use = 0;
+  std::shared_ptr<Testimonies> testimonies;  // of that use's slot
   std::optional<Head> head;  // once granted; another head's agent must not take this worker over
   LifeLock lock;  // closed before the socket, since the agent looks at the lock when the socket closes
 };
@@ -56,6 +61,7 @@ void AgentLink::Parts::connect() {
 // If it cannot be sent, the socket is about to report a hang-up.
 void AgentLink::Parts::join() {
   Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}};
+  fields["testifies"] = true;
   if (head) fields["head"] = *head;
   post(socket, "join", std::move(fields));
 }
@@ -63,13 +69,12 @@ void AgentLink::Parts::join() {
 // The agent does not know this worker's last use, if there was one. The old lock must go, or it would make
 // that use look alive.
 void AgentLink::Parts::take_lock(Letter& letter) {
-  // The kernel drops a descriptor that this process has no room for.
-  if (!letter.passed)
-    return hang_up("this process has too many open files to take one from the agent", false);
+  if (!letter.passed) return hang_up(kNoDescriptor, false);
   // If it kept the file open, the lock would outlive this process.
   if (!letter.fields.value("unshared", false))
     return hang_up("the agent is too old for this library; upgrade the agent", true);
   use = letter.fields.at("use");
+  testimonies.reset();
   if (!lock.take(std::move(letter.passed))) {
     return hang_up("cannot lock the file from the agent: " + std::generic_category().message(errno), false);
   }
@@ -89,8 +94,12 @@ void AgentLink::Parts::receive() {
       hang_up(fields.at("why"), fields.at("lasting"));
     } else if (letter->type == "lock") {
       take_lock(*letter);
+    } else if (letter->type == "testimony") {
+      if (letter->passed) testimonies = map_testimonies(letter->passed);
+      if (!testimonies) hang_up(kNoDescriptor, false);
     } else if (letter->type == "grant") {
-      const Grant grant = decode_grant(fields);
+      Grant grant = decode_grant(fields);
+      grant.testimonies = testimonies;
       head = grant.head;
       for (const Ticket& ticket : grant.devices) {
         agents_troubles.set(ticket.endpoint.address,
@@ -134,7 +143,7 @@ void AgentLink::report_lost(const Identity& tenancy) {
 
 // A forked child shares the parent's epoll set, so it must not take the sockets out of it.
 AgentLink::~AgentLink() {
-  if (getpid() == parts_->process) return;
+  if (parts_->process.is_this()) return;
   std::ignore = parts_->watch.release();
   std::ignore = parts_->stand_in.release();
 }

@@ -1,10 +1,12 @@
 // What an agent tells a worker. It sends the whole of it again whenever any part changes.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "core/protocol/identity.h"
+#include "core/protocol/testimony.h"
 #include "core/protocol/wire.h"
 
 namespace tenure {
@@ -26,9 +28,10 @@ struct Ticket {
 struct Grant {
   Head head{};
   Slot slot{};
-  uint32_t hosts = 1;           // in the cluster's configuration, for fair shares
-  std::vector<Ticket> devices;  // by DeviceIndex; it only grows
-  bool agent_stops = false;     // so its workers must beat for the host until it is back
+  uint32_t hosts = 1;                          // in the cluster's configuration, for fair shares
+  std::vector<Ticket> devices;                 // by DeviceIndex; it only grows
+  bool agent_stops = false;                    // so its workers must beat for the host until it is back
+  std::shared_ptr<Testimonies> testimonies{};  // the slot's; null if the agent keeps none
   bool operator==(const Grant&) const = default;
 };
 

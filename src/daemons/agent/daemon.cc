@@ -269,6 +269,7 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   } else if (letter.type == "join" && !peer.joined) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
                 fit(fields.at("version"), sizeof(SlotLabel::version))});
+    if (peer.joined && fields.value("testifies", false)) pass_testimonies(peer);
   } else if (letter.type == "lost" && peer.joined) {
     agent_.end_tenancy(peer.use, {.device = fields.at("id"),
                                   .incarnation = fields.at("incarnation"),
@@ -306,6 +307,14 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
            true);
   } else if (admission == Agent::Admission::kUnsaved) {
     refuse(peer.socket, "the agent " + save_error_, false);
+  }
+}
+
+// This goes ahead of the worker's first grant.
+void Daemon::pass_testimonies(const Peer& peer) {
+  for (const auto& [slot, member] : agent_.state().members) {
+    if (member.use != peer.use) continue;
+    if (!post(peer.socket, "testimony", Json::object(), folder_.open_testimonies(slot))) hang_up(peer.socket);
   }
 }
 

@@ -44,6 +44,7 @@ class Daemon : private AgentEnvironment {
 
   bool save(const State& state) override;
   bool lives(Use use) override { return folder_.is_locked(use); }
+  const Testimonies* testimonies(Slot slot) override { return folder_.testimonies(slot); }
   void forget(Use use) override;
   void grant(Use use, const Grant& grant) override;
   void ping(Use use) override;
@@ -61,6 +62,7 @@ class Daemon : private AgentEnvironment {
   void deliver(Peer& peer, Letter letter);
   void handle(Peer& peer, Letter& letter);
   void join(Peer& peer, const AgentMember& member);
+  void pass_testimonies(const Peer& peer);
   void dismiss(Use use);
   void drop_unused_lock(const Peer& peer);
   Task<std::string> list_holdings();

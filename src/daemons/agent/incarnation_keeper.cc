@@ -50,7 +50,10 @@ Task<Reply> IncarnationKeeper::beat() {
     Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
     meanwhile = {};
     if (reply.payload.size() == sizeof(ProgressMark)) {
-      beats_.keep(context_.marks.at(raw(identity().device_index)) = read_as<ProgressMark>(reply.payload));
+      ProgressMark& mark = context_.marks.at(raw(identity().device_index));
+      mark = read_as<ProgressMark>(reply.payload);
+      beats_.keep(mark);
+      commands_.keep(mark);  // so the device sees it before the testimony that lets workers in
     }
     if (reply.ok() && context_.must_yield(identity().device_index)) yield();
     if (reply.ok() && owes_grace_) {

@@ -131,6 +131,10 @@ State RunFolder::load() {
         fmt::format("cannot resume from {}: {}. Remove it, and the agent goes by its workers' files",
                     file.string(), error.what()));
   }
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    std::error_code missing;
+    if (file_size(testimony_path(slot), missing) == sizeof(Testimonies)) open_testimonies(slot);
+  }
   std::set<Use> strangers;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder_)) {
     const std::string name = path.filename();
@@ -185,7 +189,7 @@ void RunFolder::restore(const State& state) {
 }
 
 std::string RunFolder::problem(const State& state) const {
-  // A join writes the worker's file and a new copy of the state.
+  // A join writes the worker's files and a new copy of the state.
   constexpr uint64_t kNeeded = 4;
   const std::string folder = folder_.string();
   if (is_gone())
@@ -225,6 +229,18 @@ bool RunFolder::is_locked(Use use) const {
   };
   checked(fcntl(file->second.file.get(), F_OFD_GETLK, &probe), "cannot test a worker's lock");
   return probe.l_type != F_UNLCK;
+}
+
+std::filesystem::path RunFolder::testimony_path(Slot slot) const {
+  return folder_ / fmt::format("testimony-{}", raw(slot));
+}
+
+Fd RunFolder::open_testimonies(Slot slot) {
+  Fd file = open_file(testimony_path(slot), O_RDWR | O_CREAT);
+  errno = posix_fallocate(file.get(), 0, sizeof(Testimonies));
+  if (errno != 0) throw_errno("cannot write " + testimony_path(slot).string());
+  testimonies_[raw(slot)] = map_testimonies(file);
+  return file;
 }
 
 void RunFolder::remove_lock(Use use) {

@@ -1,6 +1,8 @@
-// An agent's run folder: its saved state, and a file for each worker to lock. docs/formats/agent.md has both.
+// An agent's run folder: its saved state, a file for each worker to lock, and one for each slot's
+// testimonies. See docs/formats/agent.md.
 #pragma once
 
+#include "client/agent_link/testimony_file.h"
 #include "core/base/system.h"
 #include "daemons/agent/state.h"
 
@@ -34,6 +36,11 @@ class RunFolder {
   bool is_locked(Use use) const;
   void remove_lock(Use use);
 
+  // The file stays when its worker ends, and the slot's next worker takes it over.
+  Fd open_testimonies(Slot slot);
+  // Null if the slot has had no worker that testifies.
+  const Testimonies* testimonies(Slot slot) const { return testimonies_[raw(slot)].get(); }
+
  private:
   struct WorkerFile {
     Fd file;
@@ -41,6 +48,7 @@ class RunFolder {
   };
 
   std::filesystem::path lock_path(Use use) const;
+  std::filesystem::path testimony_path(Slot slot) const;
   State read_part(Use use) const;
 
   const std::filesystem::path folder_;
@@ -49,6 +57,7 @@ class RunFolder {
   Fd own_lock_;
   // Kept open, so that neither a shortage of descriptors nor `rm` looks like a death.
   std::map<Use, WorkerFile> locks_;
+  std::array<std::shared_ptr<Testimonies>, kMaxSlots> testimonies_;
 };
 
 }  // namespace tenure::agent

@@ -77,10 +77,30 @@ std::vector<Slot> Slots::seat_newcomers() {
   return opening;
 }
 
+// A restore breaks every link, so once on each is enough.
+Task<Status> Slots::testify() {
+  const uint64_t link = commands_.links_opened();
+  if (link == testified_on_ || !commands_.features().has(Feature::kWitnesses)) co_return Status::kOk;
+  const Identity& agent = commands_.identity();
+  std::vector<Testimony> all;
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    const Testimonies* file = context_.environment.testimonies(slot);
+    if (file == nullptr) continue;
+    const Testimony said = file->at(raw(device_)).read();
+    if (said.device == agent.device && said.incarnation == agent.incarnation && said.slot == raw(slot))
+      all.push_back(said);
+  }
+  const Reply reply = co_await commands_.call(Op::kTestify, bytes_of_all(all));
+  if (reply.ok()) testified_on_ = link;
+  co_return reply.status;
+}
+
 Task<Status> Slots::reconcile() {
   const Reply read =
       co_await commands_.load(layout_.slots.at(Layout::slot_index(head_, Slot{})), sizeof records_);
   if (!read.ok()) co_return read.status;
+  const Status testified = co_await testify();
+  if (testified != Status::kOk) co_return testified;
   const auto records = read_as<decltype(records_)>(read.payload);
   // The memory has been put back to before an epoch that a worker was told of, and would begin it again.
   if (!std::ranges::equal(records_, records, std::less_equal(), &SlotRecord::tenancy, &SlotRecord::tenancy)) {

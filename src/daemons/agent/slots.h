@@ -13,7 +13,10 @@ class Slots {
  public:
   Slots(AgentContext& context, const Layout& layout, Channel& commands, Channel& bulk);
 
-  void members_changed() { due_.notify(); }
+  void members_changed() {
+    testified_on_ = 0;  // a worker may have woken, read its last answer and ended
+    due_.notify();
+  }
   // The epoch that is open for this worker, if one is.
   std::optional<Epoch> epoch_of(Slot slot, Use use) const;
   // Whether the slot could be opened at once.
@@ -23,6 +26,7 @@ class Slots {
  private:
   Task<> reconcile_for_ever();
   Task<Status> reconcile();
+  Task<Status> testify();
   Task<> sweep_for_ever();
   // Without one, the agent cannot tell whether that epoch's worker lives.
   bool has_seat(Slot slot, Epoch epoch) const;
@@ -37,6 +41,7 @@ class Slots {
   const DeviceIndex device_;
   std::array<SlotRecord, kMaxSlots> records_{};
   std::bitset<kMaxSlots> sweeping_;  // not reopened meanwhile: a new worker's words would look the same
+  uint64_t testified_on_ = 0;        // the link of `commands_`
   Status obstacle_ = Status::kOk;
   Signal due_;
   Signal sweep_due_;
