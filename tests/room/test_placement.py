@@ -89,7 +89,9 @@ def test_a_release_makes_room_at_once_for_a_worker_that_was_refused(cluster):
 def test_every_extent_can_be_claimed_after_single_blocks_filled_the_pool(configure, ending, segments):
     cluster = configure(hosts=3, size=f"{segments}GiB").up()
     workers = [cluster.connect(head) for head in (0, 1)]
-    claims = [workers[index % 2].claim() for index in range(segments * SEGMENT)]
+    total = segments * SEGMENT
+    # Beside a rival, a claim may be refused the last 0.3% of a device.
+    claims = [workers[index % 2].claim(wait=total - index < 0.003 * total) for index in range(total)]
     chance = random.Random(1)
     if ending != "fence":
         chance.shuffle(claims)
