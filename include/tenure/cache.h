@@ -51,7 +51,7 @@ struct CacheSet {
   bool stored = false;
 };
 
-// A value to load into the start of `parts`. Unless it is loaded, they may hold anything afterwards.
+// A value to load into the start of `parts`. Whatever it does not fill stays, or becomes zeros.
 struct CacheGet {
   std::string_view key;
   std::span<const std::span<std::byte>> parts;
@@ -83,6 +83,8 @@ class Cache {
   std::optional<uint64_t> size_of(std::string_view key);
   // Whether it is there. This counts as a use.
   bool touch(std::string_view key);
+  // Only gets are counted. This adds those that were not made, because a lookup found nothing.
+  void count_misses(uint64_t count);
   // Whether it was there. Nothing if the host has no index that this library can open.
   std::optional<bool> erase(std::string_view key);
   // Erases the whole namespace. False where erase() would return nothing.

@@ -10,6 +10,8 @@
 
 #include "binding.h"
 #include "client/cache/keeper.h"
+#include "core/base/duration.h"
+#include "core/config/size.h"
 
 namespace tenure::python {
 namespace {
@@ -158,6 +160,11 @@ auto for_each_key(Call call) {
   };
 }
 
+void count_misses(Cache& self, py::handle count) {
+  const uint64_t misses = to_unsigned(count, "count");
+  call_cache([&] { self.count_misses(misses); });
+}
+
 bool clear(Cache& self) {
   bool cleared = false;
   call_cache([&] { cleared = self.clear(); });
@@ -185,8 +192,18 @@ void bind_cache(py::module_& module) {
            }))
       .def("touch_many", for_each_key<bool>(&Cache::touch))
       .def("delete_many", for_each_key<std::optional<bool>>(&Cache::erase))
+      .def("count_misses", count_misses)
       .def("clear", clear)
       .def("stats", stats);
+  module.attr("MAX_CACHE_KEY_BYTES") = kMaxCacheKeyBytes;
+  module.def("parse_size", cluster::parse_size, "text"_a, "In bytes.");
+  module.def(
+      "parse_duration",
+      [](std::string_view text) {
+        const auto time = parse_duration(text);
+        return time ? std::optional(time->count()) : std::nullopt;
+      },
+      "text"_a, "In seconds, or None.");
   module.def(
       "run_keeper",
       [](const std::filesystem::path& socket, bool on_demand) {

@@ -201,6 +201,12 @@ def test_bad_arguments_name_their_cause_and_lose_nothing(one_cluster, open_cache
     assert cache.get("key") == b"value"
 
 
+def test_a_capacity_may_be_typed_as_for_the_commands(one_cluster, open_cache):
+    assert open_cache(one_cluster, capacity="6 MiB", timeout="20s").stats().capacity == 6 * MIB
+    with pytest.raises(ValueError, match='capacity: "6 pages" is not a size'):
+        open_cache(one_cluster, capacity="6 pages")
+
+
 def test_the_keeper_drops_a_client_that_talks_nonsense_and_serves_the_rest(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     assert cache.set("key", b"value")

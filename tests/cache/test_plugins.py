@@ -8,7 +8,7 @@ import signal
 import sys
 import threading
 import tracemalloc
-from dataclasses import dataclass
+from dataclasses import dataclass, make_dataclass
 from types import SimpleNamespace
 
 import numpy as np
@@ -658,3 +658,150 @@ def test_lookups_that_share_a_prefix_do_not_each_keep_a_copy_of_it(one_cluster):
             assert tracemalloc.get_traced_memory()[0] < MIB  # not 10 MB
         finally:
             tracemalloc.stop()
+
+
+@pytest.fixture(params=["lmcache", "sglang", "vllm"])
+def make_plug_in(request, one_cluster, make_storage, make_tier):
+    def connector(**options):
+        made = Connector(**{"namespace": "rev-1", "directory": one_cluster.dir, "head": 0} | options)
+        request.addfinalizer(made.close)
+        return made
+
+    return {
+        "lmcache": connector,
+        "sglang": lambda **options: make_storage(extra=options),
+        "vllm": lambda **options: make_tier(np.ones((2, 100), np.int8), **options),
+    }[request.param]
+
+
+def test_options_may_be_typed_as_for_the_commands(make_plug_in):
+    for options, capacity in [
+        ({"capacity": "4MiB", "timeout": "20", "head": "0", "socket": None}, 4 * MIB),
+        ({"capacity": " 6 mb ", "timeout": "1m30s"}, 6 * MIB),
+        ({"capacity": str(8 * MIB), "timeout": 20}, 8 * MIB),
+        ({"capacity": 10.0 * MIB, "timeout": 20}, 10 * MIB),
+    ]:
+        assert make_plug_in(**options)._cache.stats().capacity == capacity
+    make_plug_in(capacity=None, timeout=None)
+
+
+def test_a_bad_option_is_refused_by_name(make_plug_in):
+    for name, values in {
+        "capacity": ["lots", "1,5GiB", "", "64", 0.5, -1, True, [1]],
+        "timeout": ["soon", "0s", "-1", "nan", 0, True, {}],
+        "head": ["first", 0.5, -1, False],
+        "directory": [7],
+        "socket": [True],
+    }.items():
+        for value in values:
+            with pytest.raises((TypeError, ValueError), match=f"^{name}"):
+                make_plug_in(**{name: value})
+    for typed, meant in {
+        "Capacity": "capacity",
+        "capacity_gb": "capacity",
+        "max-capacity-in-bytes": "capacity",
+        "timout": "timeout",
+        "dir": "directory",
+        "name_space": "namespace",
+    }.items():
+        with pytest.raises(ValueError, match=f'"{typed}".*did you mean "{meant}"'):
+            make_plug_in(**{typed: 1})
+
+
+@pytest.mark.parametrize("make_plug_in", ["lmcache", "vllm"], indirect=True)
+def test_the_options_of_plug_ins_with_threads(make_plug_in):
+    def threads_for(num_workers):
+        before = set(threading.enumerate())
+        make_plug_in(num_workers=num_workers)
+        return len(set(threading.enumerate()) - before)
+
+    assert threads_for("3") == threads_for(3) == 3 * threads_for(1)
+    for count in ["many", 0, 1.5, True, 10**6]:
+        with pytest.raises(ValueError, match="num_workers must be a whole number from 1 to 1024"):
+            make_plug_in(num_workers=count)
+    with pytest.raises(ValueError, match=r'"colour".*num_workers.*capacity'):
+        make_plug_in(colour="red")
+
+
+def test_sglang_reads_its_flags_as_typed_and_warns_only_of_names_that_nobody_knows(make_storage, caplog):
+    for given, told in [("0", 0), ("False", 0), ("true", 1)]:
+        assert make_storage(interface_v1=given)._config.extra_config["interface_v1"] == told
+    for name in ["interface_v1", "no_adapters_or_salts", "kv_cache_dtype"]:
+        with pytest.raises((TypeError, ValueError), match=f"^{name} must be"):
+            make_storage(interface_v1=None, extra={name: 8})
+    sys.modules["sglang.srt.mem_cache.hicache_storage"].get_hash_str = hash
+    make_storage(extra={"no_adapters_or_salts": "true", "backend_name": "tenure", "prefetch_timeout_base": 1})
+    assert not caplog.text
+    make_storage(extra={"no_adapters_or_salts": 1, "max_size": 1})
+    assert '"max_size" in the extra config is no option' in caplog.text
+
+
+def test_sglang_refuses_a_pool_whose_pages_it_could_not_move(make_storage):
+    pool = SimpleNamespace(dtype="float16", page_size=4)
+    with pytest.raises(ValueError, match=r"get_page_buffer_meta.*interface_v1"):
+        make_storage(pool, interface_v1=1)
+    assert make_storage(pool, interface_v1=0).set("a", Tensor(np.ones(8)))
+
+
+@pytest.mark.parametrize("job_class", ["TransferJob", "JobMetadata"])
+def test_vllm_reads_jobs_from_before_the_rename_and_refuses_those_it_could_not(make_tier, job_class):
+    base, chunks = (
+        sys.modules["vllm.v1.kv_offload.tiering.base"],
+        np.array([[7] * 9, [0] * 9, [0] * 9], np.int8),
+    )
+    setattr(base, job_class, make_dataclass(job_class, ["job_id", "keys", "slot_ids"]))
+    with pytest.raises(ValueError, match=r"slot_ids.*upgrade Tenure"):
+        make_tier(chunks)
+    setattr(base, job_class, job := make_dataclass(job_class, ["job_id", "keys", "block_ids"]))
+    tier = make_tier(chunks)
+    tier.submit_store(job(1, [b"a"], [0]))
+    tier.drain_jobs()
+    assert tier.get_finished_jobs()[0].success
+    tier.submit_load(job(2, [b"a", b"absent"], [1, 2]))
+    tier.drain_jobs()
+    assert (tier.get_finished_jobs()[0].successful_keys, [*chunks[:, 0]]) == ([b"a"], [7, 7, 0])
+
+
+def test_lmcache_takes_keys_of_any_length(connector, one_cluster, open_cache):
+    keys = ["k" * 1024, "k" * 1025, "é" * 513, "k" * 100_000 + "a", "k" * 100_000 + "b"]
+    values, targets = [value_of(key, 100) for key in keys], [view(bytes(100)) for _ in keys]
+    assert complete(connector, connector.submit_batch_set(keys, [*map(view, values)])) == (True, None)
+    assert complete(connector, connector.submit_batch_get(keys, targets)) == (True, [True] * 5)
+    assert [*map(bytes, targets)] == values
+    assert complete(connector, connector.submit_batch_delete(keys[-1:])) == (True, [True])
+    assert complete(connector, connector.submit_batch_exists(keys)) == (True, [True] * 4 + [False])
+    assert open_cache(one_cluster, namespace="rev-1").get(keys[0]) == values[0]
+
+
+def hits_and_misses(plug_in):
+    stats = plug_in._cache.stats()
+    return stats.hits, stats.misses
+
+
+def test_lmcache_counts_each_chunk_of_a_lookup_once(connector):
+    keys, pages = list("abcdefg"), [view(b"page") for _ in range(2)]
+    complete(connector, connector.submit_batch_set(keys[:2], pages))
+    complete(connector, connector.submit_batch_exists(keys))
+    complete(connector, connector.submit_batch_get(keys[:2], pages))
+    complete(connector, connector.submit_batch_set(keys[-2:], pages))
+    assert hits_and_misses(connector) == (2, 5)
+
+
+def test_sglang_counts_each_page_that_a_lookup_cannot_use_as_a_miss(make_hybrid):
+    storage, _ = make_hybrid()
+    assert all(storage.batch_set_v1(list("abd"), range(12)))
+    assert storage.batch_exists(list("abcde")) == 2
+    assert all(storage.batch_get_v1(list("ab"), range(8)))
+    assert hits_and_misses(storage) == (2, 3)
+    assert storage.batch_exists_v2(list("abc"), [transfer("mamba", "")]).kv_hit_pages == 0
+    assert hits_and_misses(storage) == (2, 6)
+
+
+def test_vllm_counts_each_chunk_of_a_prompt_once_though_it_asks_only_for_the_first(make_tier):
+    tier, prompt = make_tier(np.ones((3, 100), np.int8)), {b"a": 0, b"b": 1, b"c": 2}
+    assert [tier.lookup(b"a") for _ in range(5)] == ["miss"] * 5
+    assert hits_and_misses(tier) == (0, 1)
+    assert run_job(tier, False, prompt).success
+    assert [*map(tier.lookup, prompt)] == ["hit"] * 3
+    assert run_job(tier, True, prompt).success and run_job(tier, False, prompt).success
+    assert hits_and_misses(tier) == (3, 3)

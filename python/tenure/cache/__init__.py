@@ -7,7 +7,6 @@ with tenure.cache.Cache(namespace="llama-70b") as cache:
 
 from __future__ import annotations
 
-import math
 import sys
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -15,6 +14,7 @@ from typing import Any, NamedTuple
 
 from tenure import _native
 from tenure._types import Buffer, StrPath
+from tenure.cache import _options
 
 __all__ = ["Cache", "Stats"]
 
@@ -46,24 +46,27 @@ class Cache:
 
     `directory`, `head` and `socket` find the agent, as for `tenure.connect`. `capacity` is the most bytes
     that the namespace may hold while this one is open. `timeout` is how many seconds a call waits for any
-    one answer.
+    one answer. Numbers may also be text, as the commands take it: "64GiB", "500ms".
     """
 
     def __init__(
         self,
         directory: StrPath | None = None,
-        head: int | None = None,
+        head: int | str | None = None,
         *,
         namespace: Key = "default",
-        capacity: int | None = None,
+        capacity: int | str | None = None,
         socket: StrPath | None = None,
-        timeout: float = 1.0,
+        timeout: float | str = 1.0,
     ) -> None:
-        if not 0 < timeout < math.inf:
-            raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
-        agent = _native.agent_socket(directory, head, socket)
+        agent = _native.agent_socket(
+            _options.path("directory", directory),
+            None if head is None else _options.integer("head", head),
+            _options.path("socket", socket),
+        )
+        most = None if capacity is None else _options.size("capacity", capacity)
         self._cache: _native.Cache | None = _native.Cache(
-            agent, namespace, capacity, timeout, _KEEPER_COMMAND
+            agent, namespace, most, _options.seconds("timeout", timeout), _KEEPER_COMMAND
         )
 
     def set(self, key: Key, value: Buffer) -> bool:
@@ -74,7 +77,7 @@ class Cache:
         return self._open().get_many([key])[0]
 
     def get_into(self, key: Key, buffer: Buffer) -> int | None:
-        """Fills the start of `buffer`, and returns the value's size. After a miss it may hold anything."""
+        """Fills the start of `buffer`, and returns the value's size. A miss may leave zeros in it."""
         return self._open().get_many_into([key], [buffer], False)[0]
 
     def exists(self, key: Key) -> bool:
@@ -112,6 +115,11 @@ class Cache:
 
     def delete_many(self, keys: Iterable[Key]) -> list[bool | None]:
         return self._open().delete_many(_listed(keys))
+
+    def count_misses(self, count: int) -> None:
+        """Only gets are counted. This adds those that were not made, because a lookup found nothing."""
+        if count:
+            self._open().count_misses(count)
 
     def clear(self) -> bool:
         """Deletes every value in this namespace. False where `delete` would return None."""

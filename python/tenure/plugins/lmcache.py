@@ -3,13 +3,23 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import itertools
 import os
 import threading
 from collections.abc import Callable
 from typing import Any
 
-from tenure.plugins import Threads, call_in_forked_children, weights_namespace
+from tenure._native import MAX_CACHE_KEY_BYTES
+from tenure.cache import Key
+from tenure.plugins import (
+    Threads,
+    cache_options,
+    call_in_forked_children,
+    check_names,
+    thread_count,
+    weights_namespace,
+)
 from tenure.plugins.prompts import PromptCache
 
 # The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
@@ -22,10 +32,13 @@ _os: Any = os  # Debian 12's mypy knows nothing of eventfd
 class Connector:
     """`options` are those of `Cache`. A batch's buffers are in use until its completion is ready."""
 
-    def __init__(self, num_workers: int = 4, namespace: str | None = None, **options: Any) -> None:
-        namespace = weights_namespace(namespace, "adapter_params")
-        self._threads = Threads(num_workers, "tenure-lmcache")
-        self._cache = PromptCache(namespace=namespace, **options)
+    def __init__(
+        self, num_workers: int | str | None = None, namespace: str | None = None, **options: Any
+    ) -> None:
+        check_names(options, ["num_workers"], "adapter_params")
+        weights, threads = weights_namespace(namespace, "adapter_params"), thread_count(num_workers)
+        self._cache = PromptCache(namespace=weights, **cache_options(options))
+        self._threads = Threads(threads, "tenure-lmcache")
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two
         self._ready: list[Completion] = []
@@ -37,7 +50,7 @@ class Connector:
         return self._bell
 
     def submit_batch_get(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        wanted, views = list(keys), list(memoryviews)
+        wanted, views = [*map(_short, keys)], list(memoryviews)
 
         def get() -> _Outcome:
             # A serialized value may be shorter than the buffer that LMCache sets aside for it.
@@ -48,16 +61,22 @@ class Connector:
         return self._submit(get)
 
     def submit_batch_set(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        given, views = list(keys), list(memoryviews)
+        given, views = [*map(_short, keys)], list(memoryviews)
         return self._submit(lambda: (*_verdict(self._cache.store(given, views).count(False), "stored"), None))
 
     def submit_batch_exists(self, keys: list[str]) -> int:
-        wanted = list(keys)
-        # LMCache loads what it has looked up, so those values should be the last to be evicted.
-        return self._submit(lambda: (True, "", self._cache.find(wanted)))
+        wanted = [*map(_short, keys)]
+
+        def exists() -> _Outcome:
+            # LMCache loads what it has looked up, so those values should be the last to be evicted.
+            found = self._cache.find(wanted)
+            self._cache.count_misses(found.count(False))
+            return True, "", found
+
+        return self._submit(exists)
 
     def submit_batch_delete(self, keys: list[str]) -> int:
-        unwanted = list(keys)
+        unwanted = [*map(_short, keys)]
 
         def delete() -> _Outcome:
             found = self._cache.delete_many(unwanted)
@@ -103,6 +122,12 @@ class Connector:
         with self._lock:
             self._ready.append((future_id, *outcome))
             _os.eventfd_write(self._bell, 1)
+
+
+def _short(key: Key) -> Key:
+    """LMCache's keys hold tags of any length. No text begins with this byte, so no other key is the same."""
+    whole = key.encode(errors="surrogatepass") if isinstance(key, str) else b""
+    return key if len(whole) <= MAX_CACHE_KEY_BYTES else b"\xff" + hashlib.sha256(whole).digest()
 
 
 def _new_bell() -> int:

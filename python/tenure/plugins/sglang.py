@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import importlib
-import logging
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -13,7 +12,8 @@ from typing import Any
 from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
 from tenure._types import Buffer
-from tenure.plugins import CACHE_OPTIONS, describe, digest, version_of, weights_namespace
+from tenure.cache import _options
+from tenure.plugins import cache_options, check_names, describe, digest, log, version_of, weights_namespace
 from tenure.plugins.prompts import REMEMBERED, PromptCache
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
@@ -29,8 +29,9 @@ _POOL_FIELDS = (
     *("temporal_dtype", "temporal_state_shape", "conv_state_shapes"),
     *("dcp_rank", "dcp_size", "dsa_kv_cache_store_fp8"),
 )
-
-log = logging.getLogger("tenure.cache")
+_OWN_OPTIONS = ("interface_v1", "kv_cache_dtype", "no_adapters_or_salts")
+# How the names begin that SGLang itself reads in the extra config.
+_SGLANGS_OPTIONS = ("backend_name", "module_path", "class_name", "tp_lcm_size", "prefetch_", "hicache_")
 
 
 class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
@@ -40,25 +41,30 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
 
     def __init__(self, storage_config: Any, kwargs: dict[str, Any] | None = None) -> None:
         extra = storage_config.extra_config or {}
+        names = [name for name in extra if not str(name).startswith(_SGLANGS_OPTIONS)]
+        check_names(names, _OWN_OPTIONS, "the extra config", shared=True)
+        given = {name: value for name, value in extra.items() if value is not None}
+        direct = _options.flag("interface_v1", given.get("interface_v1", True))
+        unsalted = _options.flag("no_adapters_or_salts", given.get("no_adapters_or_salts", False))
+        stated_type = _options.text("kv_cache_dtype", given.get("kv_cache_dtype"))
         self._config = storage_config
-        self._stated_types = [extra.get("kv_cache_dtype"), getattr(storage_config, "kv_cache_dtype", None)]
+        self._stated_types = [stated_type, getattr(storage_config, "kv_cache_dtype", None)]
         namespace = weights_namespace(extra.get("namespace"), "the extra config")
         tokens_alone = _hashes_tokens_alone()
-        if tokens_alone and extra.get("no_adapters_or_salts") is not True:
+        if tokens_alone and not unsalted:
             raise ValueError(
                 "this SGLang's storage keys ignore LoRA adapters and cache salts, so requests would get each "
                 "other's pages: upgrade SGLang, or if no request has either, add "
                 '"no_adapters_or_salts": true to the extra config'
             )
         # SGLang reads this once its backend exists. It spares each page a copy through a tensor.
-        direct = bool(extra.setdefault("interface_v1", 1))
+        extra["interface_v1"] = int(direct)
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
         model = (namespace, storage_config.model_name, describe(storage_config, *_CONFIG_FIELDS))
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
         self._layout = digest(*model, direct, rank, tokens_alone, version_of("sglang"))
-        self._cache = PromptCache(
-            namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
-        )
+        self._cache = PromptCache(namespace=namespace, **cache_options(extra))
+        self._direct = direct
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
@@ -78,7 +84,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
 
     def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
         """Finds each prefix of `keys` that has its KV pages, and what every other pool needs to resume."""
-        kv_pages = self.batch_exists(keys, extra_info)
+        kv_pages = self._leading_pages(keys, extra_info)
         lengths = set(range(1, kv_pages + 1))
         longest = {_KV: kv_pages}
         for transfer in pool_transfers or []:
@@ -90,7 +96,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
                     whole.add(length)
             longest[transfer.name] = max(whole, default=0)
             lengths &= whole  # a state that lies at a longer prefix is of no use to a shorter one
-        result = hicache_storage.PoolTransferResult(max(lengths, default=0), longest)
+        usable = max(lengths, default=0)
+        self._cache.count_misses(len(keys) - usable)
+        result = hicache_storage.PoolTransferResult(usable, longest)
         result.restorable_prefix_pages = sorted(lengths)  # ranks choose a length that all of them have
         return result
 
@@ -133,11 +141,13 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return all(self._cache.store(self._keys(_KV, keys), [*map(_memory_of, pages)]))
 
     def exists(self, key: str) -> bool:
-        return self._find(_KV, [key])[0]
+        return self.batch_exists([key]) == 1
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         """How many exist, from the first on."""
-        return [*self._find(_KV, keys, extra_info), False].index(False)
+        usable = self._leading_pages(keys, extra_info)
+        self._cache.count_misses(len(keys) - usable)
+        return usable
 
     def clear(self) -> None:
         self._cache.clear()
@@ -154,10 +164,16 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
             str(kind) for kind in (*(getattr(each, "dtype", None) for each in holders), *self._stated_types)
         }
         types -= {"None", "auto"}
-        if all("uint8" in kind for kind in types) and getattr(pool, "size_per_token", None) != 0:
+        has_bytes = getattr(pool, "size_per_token", None) != 0
+        if has_bytes and all("uint8" in kind for kind in types):
             raise ValueError(
                 f'cannot tell which type the host pool "{name}" holds, so a server with another might read '
                 'its pages: add "kv_cache_dtype" to the extra config, with the type that this server uses'
+            )
+        if has_bytes and name == _KV and self._direct and not hasattr(pool, "get_page_buffer_meta"):
+            raise ValueError(
+                "this SGLang's host pool has no get_page_buffer_meta, so no page could be moved directly: "
+                'add "interface_v1": 0 to the extra config'
             )
         # Latent attention is the same on every rank. Heads and Mamba states are divided among them.
         divided = name == "mamba" or (name != _KV and hasattr(pool, "head_num"))
@@ -201,6 +217,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         if name not in self._pools:
             return [False] * len(keys)
         return self._in_prompt(self._cache.find, name, keys, extra_info)
+
+    def _leading_pages(self, keys: list[str], extra_info: Any) -> int:
+        return [*self._find(_KV, keys, extra_info), False].index(False)
 
     def _move(
         self, how: Callable[..., list[bool]], name: str, keys: list[str], indices: Tensor, extra_info: Any

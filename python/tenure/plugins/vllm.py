@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+import dataclasses
+import inspect
 import itertools
-import logging
 import os
+import sys
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Collection
 from concurrent.futures import Future, wait
 from typing import Any
@@ -14,21 +17,25 @@ from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # ty
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
+from tenure.cache import _options
 from tenure.plugins import (
-    CACHE_OPTIONS,
     Threads,
+    cache_options,
     call_in_forked_children,
+    check_names,
     describe,
     digest,
+    log,
+    thread_count,
     version_of,
     weights_namespace,
 )
-from tenure.plugins.prompts import PromptCache
+from tenure.plugins.prompts import REMEMBERED, PromptCache
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
 _MISS_AFTER_FAILURE = 10.0
-
-log = logging.getLogger("tenure.cache")
+# What a job calls its places in the primary tier, since vLLM's pull request 52615 and before it.
+_PLACES = ("chunk_ids", "block_ids")
 
 
 class TenureTier(SecondaryTierManager):  # type: ignore[misc]
@@ -44,28 +51,36 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         primary_kv_view: memoryview,
         tier_type: str,
         namespace: str | None = None,
-        num_workers: int = 4,
+        num_workers: int | str | None = None,
         kv_cache_layout: str | None = None,
         **options: Any,
     ) -> None:
-        cache_options = {name: options.pop(name) for name in CACHE_OPTIONS if name in options}
-        super().__init__(offloading_spec, primary_kv_view, tier_type, **options)
+        _check_jobs()
+        inherited = inspect.signature(super().__init__).parameters
+        vllms = {name: options.pop(name) for name in inherited if name in options}
+        check_names(options, ["num_workers", "kv_cache_layout"], "the tier's config")
+        threads, order = thread_count(num_workers), _options.text("kv_cache_layout", kv_cache_layout)
+        super().__init__(offloading_spec, primary_kv_view, tier_type, **vllms)
         self._chunk_bytes = primary_kv_view.nbytes // len(primary_kv_view)
         self._memory = primary_kv_view.cast("B")
         weights = weights_namespace(namespace, "the tier's config")
-        self._format = digest(weights, self._chunk_bytes, _layout(offloading_spec, kv_cache_layout)).encode()
-        self._cache = PromptCache(namespace=weights, **cache_options)
+        self._format = digest(weights, self._chunk_bytes, _layout(offloading_spec, order)).encode()
+        self._cache = PromptCache(namespace=weights, **cache_options(options))
         self._looked_up: list[bytes] = []  # in this step of the scheduler
         self._failed: dict[bytes, float] = {}  # until when; its threads change it one key at a time
+        self._missed: OrderedDict[bytes, bool] = (
+            OrderedDict()
+        )  # counted, and not stored since; changed likewise
         # Requests wait for loads, so these never queue behind stores.
-        self._loaders = Threads(num_workers, "tenure-vllm-load")
-        self._storers = Threads(num_workers, "tenure-vllm-store")
+        self._loaders = Threads(threads, "tenure-vllm-load")
+        self._storers = Threads(threads, "tenure-vllm-store")
         self._jobs: set[Future[Any]] = set()
         call_in_forked_children(self._forget_parent)
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
         key = self._format + key
         if key in self._failed or not self._cache.touch(key):
+            self._count_miss(key)
             return LookupResult.MISS
         self._looked_up.append(key)
         return LookupResult.HIT
@@ -110,11 +125,21 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def _forget_parent(self) -> None:
         self._jobs.clear()
 
+    def _count_miss(self, key: bytes) -> None:
+        """Once, though vLLM asks again at every step while the request waits."""
+        if key not in self._missed:
+            self._missed[key] = True
+            self._cache.count_misses(1)
+        if len(self._missed) > REMEMBERED:
+            self._missed.popitem(last=False)
+
     def _store(self, given: list[bytes], views: list[memoryview]) -> list[bool]:
         """A key is a hash of its tokens, so a chunk that is there already need not be written again."""
         chunks = dict(zip(given, views, strict=True))
         there = self._cache.touch_many(chunks)
         keys = [key for key, found in zip(chunks, there, strict=True) if not found or key in self._failed]
+        # vLLM looks no further than a prompt's first miss. The others show only here, once computed.
+        self._cache.count_misses(sum(not self._missed.pop(key, False) for key in keys))
         stored = self._cache.store(keys, [chunks[key] for key in keys])
         for key in itertools.compress(keys, stored):
             self._failed.pop(key, None)
@@ -135,7 +160,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def _run(self, move: Callable[[list[bytes], list[memoryview]], list[bool]], job: Any) -> Any:
         began, size = time.monotonic(), self._chunk_bytes
         try:
-            starts = (int(number) * size for number in job.chunk_ids)
+            places = getattr(job, _PLACES[0] if hasattr(job, _PLACES[0]) else _PLACES[1])
+            starts = (int(number) * size for number in places)
             views = [self._memory[at : at + size] for at in starts]
             moved = move([self._format + key for key in job.keys], views)
         except Exception:  # vLLM would keep the job's chunks for ever if it got no result
@@ -143,11 +169,25 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
             return JobResult(job_id=job.job_id, success=False)
         result = JobResult(job_id=job.job_id, success=all(moved))
         result.transfer_time, result.transfer_bytes = time.monotonic() - began, sum(moved) * size
-        if job.is_promotion and not result.success:
+        if move == self._load and not result.success:
             # A key may be named twice, and be evicted between its two loads.
             failed = {key for key, loaded in zip(job.keys, moved, strict=True) if not loaded}
             result.successful_keys = [key for key in job.keys if key not in failed]
         return result
+
+
+def _check_jobs() -> None:
+    """vLLM renames these freely, and a tier that could not read its jobs would start and store nothing."""
+    for name in ("TransferJob", "JobMetadata"):
+        kind: Any = getattr(sys.modules["vllm.v1.kv_offload.tiering.base"], name, None)
+        if not dataclasses.is_dataclass(kind):
+            continue
+        fields = {field.name for field in dataclasses.fields(kind)}
+        if not fields >= {"job_id", "keys"} or fields.isdisjoint(_PLACES):
+            raise ValueError(
+                f"this vLLM's {name} has {', '.join(sorted(fields))}, and the tier needs job_id, keys and "
+                f"{' or '.join(_PLACES)}: upgrade Tenure, or use an earlier vLLM"
+            )
 
 
 def _layout(spec: Any, stated_order: str | None) -> list[object]:

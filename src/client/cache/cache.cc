@@ -161,6 +161,13 @@ std::optional<uint64_t> Cache::get_into(std::string_view key, std::span<std::byt
 std::optional<uint64_t> Cache::size_of(std::string_view key) { return parts_->find(key, false); }
 bool Cache::touch(std::string_view key) { return parts_->find(key, true).has_value(); }
 
+void Cache::count_misses(uint64_t count) {
+  cache::Call::run(parts_->options, [&] {
+    cache::HostAccess& host = parts_->host();
+    host.count_gets(host.view().index.get(), 0, count);
+  });
+}
+
 std::optional<bool> Cache::erase(std::string_view key) {
   check_key(key);
   const std::string& name_space = parts_->options.name_space;
