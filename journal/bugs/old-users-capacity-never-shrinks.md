@@ -6,3 +6,4 @@
 - **Fix.** A hello with namespace 0 shrinks every namespace that it states, as it did in 0.3.0. A newer hello that opens none says 1.
 - **Cost.** An old program shrinks its namespaces whenever it reconnects, as under its own keeper.
 - **Test.** `tests/cache/test_cache_upgrade.py`, `test_a_program_of_the_last_release_shrinks_a_namespace_to_its_capacity`.
+- **Since then.** The keeper refuses such a hello, and logs that the program needs an upgrade.
