@@ -370,3 +370,22 @@ def test_two_hosts_caches_divide_the_memory(configure, open_cache):
         late.set(str(key), value)
         time.sleep(0.002)
     assert sum(late.exists_many([str(key) for key in range(2500)])) > 200, "its share is 256"
+
+
+def test_the_first_sets_of_a_cache_that_joins_a_full_pool_wait_for_room(configure, open_cache):
+    cluster = configure(size="128MiB").start()
+    first, late = (open_cache(cluster, head) for head in (0, 1))
+    value = bytes(BLOCK)
+    assert all(first.set(str(key), value) for key in range(70))
+    assert all(late.set(str(key), value) and first.set(str(key), value) for key in range(20))
+
+
+def test_a_cache_grows_on_the_device_that_has_memory_left(configure, open_cache):
+    cluster = configure(devices=2)
+    for device in (0, 1):
+        cluster.set_config("device", device, memory_budget=32 * BLOCK)
+    weights = cluster.start().connect(1).claim(32)
+    weights.write(0, bytes(weights.size))
+    cache, keys = open_cache(cluster), [str(key) for key in range(28)]
+    assert all(cache.set(key, bytes(BLOCK)) for key in keys)
+    assert all(cache.exists_many(keys))
