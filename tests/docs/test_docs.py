@@ -62,7 +62,7 @@ def run_examples(text, folder, env):
 )
 def test_the_examples_work(page, configure, tmp_path):
     text = page.read_text()
-    env = {"PATH": f"{TENURE.parent}:/usr/local/bin:/usr/bin:/bin"}
+    env = {"PATH": f"{TENURE.parent}:/usr/local/bin:/usr/bin:/bin", "TENURE_OVERCOMMIT": "0"}
     if (request := REQUEST.search(text)[1]) != "own cluster":
         shape = dict(word.split("=") for word in request.split())
         cluster = configure(
