@@ -12,6 +12,7 @@ import tenure
 from evicting import Evicting
 from faults import small_disk
 from harness import BLOCK, run, wait_until
+from monitoring import address, get_json, wait_ready
 
 pytestmark = pytest.mark.release_only
 
@@ -78,6 +79,7 @@ def test_blocks_beyond_the_capacity_stay_and_count_for_what_they_have_written(co
         old.write(block * BLOCK, b"x" * BLOCK)
     cluster.overcommit(False)
     wait_until(lambda: cluster.status()["free"] == 32 - written)
+    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
     claim = worker.claim(32 - written, wait=True)
     claim.write(0, bytes(claim.size))
     with pytest.raises(tenure.Refused):
@@ -182,6 +184,7 @@ def test_under_a_hard_limit_below_what_is_granted_a_write_fails_and_health_says_
         claim.write(0, b"x" * claim.size)
     assert failure.value.reason == "memory"
     assert claim.read(0, 1) == b"x"
+    wait_until(lambda: "backing-short" in cluster.tenure("health", "--json", check=False).stdout)
     assert device_of(cluster)["backing_used"] < 32 * BLOCK
     set_limit(file, 512)
     claim.write(0, b"x" * claim.size)
@@ -206,6 +209,30 @@ def test_the_environment_overcommits_only_where_the_file_is_silent(
     if key is not None:
         cluster.overcommit(key)
     assert (cluster.start().status()["total"] == 1 << 22) == grants_all
+
+
+@pytest.mark.parametrize(
+    ("overcommit", "then"), [(False, "Only that much is"), (True, "It is overcommitted")]
+)
+def test_up_says_how_much_is_backed(configure, overcommit, then):
+    cluster = with_budget(configure, 1 << 21, 32, devices=2).overcommit(overcommit)
+    assert f"Memory backs 128 MiB of it. {then}" in cluster.tenure("up", "--detach").stdout
+
+
+def test_the_map_shows_the_capacity_and_what_is_held_past_it(configure):
+    cluster = with_budget(configure, 4096, 32, devices=2).overcommit().start()
+    tenure.Fabric(cluster.dir).add(0, "old", ranges=[range(600, 610)])
+    cluster.overcommit(False)
+    manager = address(cluster, "manager", 0)
+    wait_ready(manager)
+
+    def settled():
+        seen = get_json(manager, "/page.json").get("map")
+        return seen if seen and seen["spans"] == [[0, 1024], [4096, 32]] else None
+
+    shown = wait_until(settled)
+    assert [sum(cell[part] for cell in shown["cells"]) for part in (0, 1)] == [74, 10]
+    assert shown["largest_free"] == 32
 
 
 def test_claims_that_run_ahead_of_their_writes_are_all_written(configure):

@@ -102,9 +102,15 @@ Json map_of(const PoolMap& survey) {
   for (const PoolMap::Cell& cell : survey.cells) {
     cells.push_back({cell.read, cell.used, cell.stale, cell.owner, cell.owners_part});
   }
-  return {{"at", seconds(survey.began)},         {"whole", survey.whole},
-          {"cell_blocks", survey.cell_blocks},   {"cells", std::move(cells)},
-          {"largest_free", survey.largest_free}, {"free_by_size", survey.free_by_size}};
+  Json spans = Json::array();
+  for (const BlockSpan& span : survey.spans) spans.push_back({span.first, span.blocks});
+  return {{"at", seconds(survey.began)},
+          {"spans", std::move(spans)},
+          {"whole", survey.whole},
+          {"cell_blocks", survey.cell_blocks},
+          {"cells", std::move(cells)},
+          {"largest_free", survey.largest_free},
+          {"free_by_size", survey.free_by_size}};
 }
 
 }  // namespace

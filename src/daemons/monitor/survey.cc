@@ -12,6 +12,27 @@ constexpr int kRestPerWork = 9;
 constexpr Duration kLongestStep = 50ms;  // any more was a stall, which is no work
 constexpr Duration kWaitStep = 10ms;
 
+// Each device's capacity, and on to its last segment in use. One that does not answer takes no more of the
+// map than the largest that does.
+Task<std::vector<BlockSpan>> spans_to_show(control::PoolView& view, std::span<const control::Heads> heads) {
+  std::vector<BlockSpan> spans;
+  BlockCount largest = 0;
+  for (size_t device = 0; device < heads.size(); ++device) {
+    const cluster::DeviceConfig& config = view.config.devices[device];
+    BlockCount shown = heads[device].capacity.of(config.blocks);
+    if (heads[device].capacity.exceeded != 0) {
+      control::ManagerPort& port = view.pool.port(DeviceIndex{} + device);
+      const control::Loaded<Segment> in_use = co_await control::segments_in_use(port.reader, port.layout);
+      if (!in_use.records.empty())
+        shown = std::max(shown, (raw(in_use.records.back()) + BlockCount{1}) * kSegmentBlocks);
+    }
+    spans.push_back({config.first_block, std::clamp<BlockCount>(shown, 1, config.blocks)});
+    if (heads[device].ok()) largest = std::max(largest, spans.back().blocks);
+  }
+  for (BlockSpan& span : spans) span.blocks = largest > 0 ? std::min(span.blocks, largest) : span.blocks;
+  co_return spans;
+}
+
 }  // namespace
 
 PoolMap::PoolMap(BlockCount pool_blocks)
@@ -38,6 +59,7 @@ void PoolMap::add(PoolBlock first, BlockCount count, std::span<const Word> words
 void PoolMap::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale) {
   const size_t index = first / cell_blocks;
   Cell& cell = cells[index];
+  if (owner == Owner()) count = std::min(count, beyond(backed_end_, first));
   cell.read += count;
   if (owner == Owner()) {
     extent_ += grants_ ? count : 0;
@@ -51,7 +73,10 @@ void PoolMap::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale
   if (part > cell.owners_part) std::tie(cell.owner, cell.owners_part) = std::pair(owner.head(), part);
 }
 
-void PoolMap::end_device() { end_extent(); }
+void PoolMap::end_device() {
+  end_extent();
+  backed_end_ = kMaxPoolBlocks;
+}
 
 void PoolMap::end_extent() {
   if (extent_ == 0) return;
@@ -77,15 +102,21 @@ Task<> PoolMapper::survey(std::shared_ptr<control::PoolView> view, std::vector<c
     const Instant now = runtime.now();
     work += std::min(kLongestStep, now - std::exchange(last_step, now));
   };
-  const auto survey = std::make_shared<PoolMap>(view->config.blocks());
+  const std::vector<BlockSpan> spans = co_await spans_to_show(*view, heads);
+  std::vector<PoolBlock> places(1);
+  for (const BlockSpan& span : spans) places.push_back(places.back() + span.blocks);
+  const auto survey = std::make_shared<PoolMap>(places.back());
+  survey->spans = spans;
   survey->began = std::chrono::system_clock::now();
   for (size_t device = 0; device < heads.size(); ++device) {
     survey->whole &= !heads[device].is_unreached();
     if (!heads[device].ok()) continue;
     control::ManagerPort& port = view->pool.port(DeviceIndex{} + device);
+    survey->back_only_before(places[device] + heads[device].capacity.of(port.layout.blocks));
     BlockCount next = 0;
     const auto add_up_to = [&](BlockCount end, std::span<const Word> words) {
-      if (end > next) survey->add(port.site.first_block + next, end - next, words, heads[device]);
+      const BlockCount count = beyond(std::min(end, spans[device].blocks), next);
+      survey->add(places[device] + next, count, words, heads[device]);
       next = end;
     };
     const control::StretchVisitor visit = [&](const control::TableStretch& words) {

@@ -19,12 +19,16 @@ struct PoolMap {
 
   explicit PoolMap(BlockCount pool_blocks);
 
-  // Takes a device's pieces in order, and then end_device(). One that is empty need have no words.
+  // Takes a device's pieces in order, and then end_device(). One that is empty need have no words. `first` is
+  // a place on the map.
   void add(PoolBlock first, BlockCount count, std::span<const Word> words, const control::Heads& heads);
   void end_device();
+  // Until end_device(), free blocks from this place on are past the capacity, and count as unread.
+  void back_only_before(PoolBlock place) { backed_end_ = place; }
 
   DeviceTime began;
-  bool whole = true;  // every device of the pool was read to its end
+  bool whole = true;             // every device of the pool was read to its end
+  std::vector<BlockSpan> spans;  // the blocks of each device that the map shows, one after another
   BlockCount cell_blocks = 1;
   std::vector<Cell> cells;
   BlockCount largest_free = 0;
@@ -35,6 +39,7 @@ struct PoolMap {
   void end_extent();
 
   bool grants_ = true;  // the current device: the free blocks of one that drains are no room
+  PoolBlock backed_end_ = kMaxPoolBlocks;
   BlockCount extent_ = 0;
   size_t cell_ = 0;
   std::vector<uint32_t> parts_ = std::vector<uint32_t>(kMaxHeads);  // of the current cell, by head
