@@ -64,12 +64,21 @@ TEST_F(WorkloadFile, EveryKey) {
     claim = [{name = "kv", calls = 9, space = 3, blocks = [2, 8], contiguous = true, release = "newest", pinned = 0.25, touch = "4KiB", touch_share = 0.5, read_back = false, when_refused = "evict", answers_requests = true, median_blocks = 3, p99_blocks = 7}]
     phase = [{name = "p", seconds = 2, rate = "max", depth = 16, fill = 1.1, swing = 0.1, burst = 8, reshuffle = true, streaming_hosts = 5, absent_hosts = 2}]
     fault = [{at = 1, action = "cut", target = "worker", count = 100, pick = "busiest", seconds = 0.5, every = 3}])");
-  EXPECT_THAT(workload, testing::FieldsAre("all", 7, 1 << 22, 4, 3, "harsh", 64, 3, 0.9, true, testing::_,
-                                           testing::_, testing::_, false, testing::IsEmpty()));
-  EXPECT_THAT(workload.kinds.at(0), testing::FieldsAre("kv", 9, 3, 2, 8, true, Victim::kNewest, 0.25, 4096,
-                                                       0.5, false, false, WhenRefused::kEvict, true, 3, 7));
+  const Workload& w = workload;
+  EXPECT_THAT(
+      std::tie(w.name, w.seed, w.blocks, w.devices, w.managers, w.latency, w.hosts, w.workers_per_host,
+               w.skew, w.refill, w.replays, w.requests),
+      testing::FieldsAre("all", 7, 1 << 22, 4, 3, "harsh", 64, 3, 0.9, true, false, testing::IsEmpty()));
+  const Kind& k = workload.kinds.at(0);
+  EXPECT_THAT(std::tie(k.name, k.calls, k.space, k.min_blocks, k.max_blocks, k.contiguous, k.release,
+                       k.pinned, k.touch, k.touch_share, k.touches_all, k.read_back, k.when_refused,
+                       k.answers_requests, k.median_blocks, k.p99_blocks),
+              testing::FieldsAre("kv", 9, 3, 2, 8, true, Victim::kNewest, 0.25, 4096, 0.5, false, false,
+                                 WhenRefused::kEvict, true, 3, 7));
   EXPECT_THAT(workload.phases.at(0), testing::FieldsAre("p", 2, kClosedLoop, 16, 1.1, 0.1, 8, true, 5, 2));
-  EXPECT_THAT(workload.faults.at(0), testing::FieldsAre(1, Action::kCut, Party::kWorker, 100, true, 0.5, 3));
+  const Fault& f = workload.faults.at(0);
+  EXPECT_THAT(std::tie(f.at, f.action, f.target, f.count, f.busiest, f.seconds, f.every),
+              testing::FieldsAre(1, Action::kCut, Party::kWorker, 100, true, 0.5, 3));
 }
 
 TEST_F(WorkloadFile, AsAnEditorOnWindowsSavesIt) {
