@@ -30,7 +30,14 @@ class Latency {
   void prefetch(Address word) const { prefetch_to_write(&line_of(word)); }
 
  private:
+  // When the bytes that a host has moved so far will have crossed. Each way has the whole bandwidth.
+  struct alignas(kLineBytes) HostLink {
+    DeviceTime loads_until;
+    DeviceTime stores_until;
+  };
+
   Duration transfer(size_t bytes) const;
+  DeviceTime cross(const Call& call, Address address, size_t bytes, DeviceTime HostLink::*way);
   DeviceTime& line_of(Address word) const {
     if (word >= marks_) word = table_end_ + (raw(word) - raw(marks_));
     return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
@@ -42,6 +49,7 @@ class Latency {
   Address table_end_;  // the marks' lines are counted from here
   Address marks_;
   SparseArray<DeviceTime> busy_until_;  // for each 64-byte line of metadata
+  SparseArray<HostLink> links_{kMaxHeads};
 };
 
 }  // namespace tenure::device

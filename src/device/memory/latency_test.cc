@@ -40,6 +40,42 @@ TEST_F(LatencyTest, DataPaysSizeOverBandwidth) {
   EXPECT_EQ(alice.send_store(block(0), Bytes(2200)).due - kStart, 850ns);
 }
 
+TEST_F(LatencyTest, AHostsBytesQueueOnItsLinkOverAllItsConnections) {
+  ASSERT_EQ(claim(alice, 0), Status::kOk);
+  Identity bulk = alice.identity();
+  bulk.purpose = Purpose::kBulk;
+  const Client second = connect(bulk);
+  for (int sent = 1; sent <= 100; ++sent) {
+    const Client& by = sent % 2 == 0 ? alice : second;
+    ASSERT_EQ(by.load(block(0), 22'000).due - kStart, sent * 1us + 600ns);
+    ASSERT_EQ(by.send_store(block(0), Bytes(22'000)).due - kStart, sent * 1us + 750ns);
+  }
+  EXPECT_EQ(alice.at(kStart + 40us).load(block(0), 22'000).due - kStart, 101us + 600ns);
+  // An idle link saves nothing up.
+  EXPECT_EQ(alice.at(kStart + 1ms).load(block(0), 22'000).due - kStart, 1001us + 600ns);
+  EXPECT_EQ(alice.at(kStart + 1ms).load(block(0), 22'000).due - kStart, 1002us + 600ns);
+}
+
+TEST_F(LatencyTest, AFullLinkDelaysNoClaimAndNoOtherHost) {
+  ASSERT_EQ(claim(alice, 0), Status::kOk);
+  ASSERT_EQ(claim(bob, 8), Status::kOk);
+  for (int i = 0; i < 100; ++i) {
+    alice.load(block(0), 22'000);
+    alice.send_store(block(0), Bytes(22'000));
+  }
+  EXPECT_EQ(time_claim(alice, 16), 1500ns);
+  EXPECT_EQ(alice.load(layout.table.at(0), sizeof(Word)).due - kStart, 600ns);
+  EXPECT_EQ(bob.load(block(8), 2200).due - kStart, 700ns);
+}
+
+TEST_F(LatencyTest, AFencedWorkersStoresTakeNothingOfItsSuccessorsLink) {
+  ASSERT_EQ(fence(alice), Status::kOk);
+  const Client successor = worker(0);
+  ASSERT_EQ(claim(successor, 0), Status::kOk);
+  alice.send_store(block(0), Bytes(22'000));
+  EXPECT_EQ(successor.send_store(block(0), Bytes(2200)).due - kStart, 850ns);
+}
+
 TEST_F(LatencyTest, CommandsPayTheMailboxAndAManagersRingAManagerCommand) {
   EXPECT_EQ(agent.send(Op::kOpenSlot, bytes_of(SlotCommand{Epoch{1}, Slot{1}})).due - kStart, 200us);
   EXPECT_EQ(agent.send(Op::kAttach, bytes_of(Attach{record(0).tenancy, 9})).due - kStart, 200us);
