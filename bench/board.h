@@ -38,6 +38,7 @@ struct alignas(128) WorkerState {
   std::atomic<Instant> clear_at_seen;  // what clear_at was when it last had nothing under way
   std::atomic<Slot> slot;
   std::atomic<BlockCount> reserved;
+  std::atomic<uint64_t> buffer_bytes;  // of its private memory, what reads have gone into
   Counts<Check> checks;
 };
 

@@ -15,7 +15,7 @@ using ClaimId = uint32_t;
 // Likewise for a read or a write.
 using AccessId = uint32_t;
 
-enum class Outcome : uint8_t { kDone, kRefused, kLost, kUnanswered };
+enum class Outcome : uint8_t { kDone, kRefused, kLost, kUnanswered, kBusy };
 
 struct TargetAnswer {
   Instant at;
@@ -44,8 +44,10 @@ class TargetClient {
   virtual void replace(ClaimId id, ClaimRequest request, const NextVictim& /*next*/) { claim(id, request); }
   virtual void release(ClaimId id, BlockCount blocks) = 0;
   virtual void drop(ClaimId /*id*/) {}  // releases it with no answer
-  virtual void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) = 0;
-  virtual void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into) = 0;
+  // An access begins at the start of a block, and may run through several.
+  virtual void write(ClaimId id, AccessId access, uint64_t offset, ByteView data, Duration timeout) = 0;
+  virtual void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into,
+                    Duration timeout) = 0;
 
   // Sends the calls made since the last poll, and waits for an answer or for `until`.
   virtual void poll(Instant until) = 0;
@@ -56,6 +58,7 @@ class TargetClient {
   virtual void list_blocks(ClaimId /*id*/, std::vector<PoolBlock>& /*blocks*/) const {}
   virtual bool is_late(ClaimId /*id*/) const { return false; }
   virtual bool keeps_data() const { return false; }
+  virtual bool clears_new_claims() const { return false; }
   virtual Slot slot() const { return Slot{0}; }
   virtual std::vector<uint64_t> incarnations() const { return {1}; }
   virtual Counters counters() const { return {}; }
@@ -78,5 +81,6 @@ std::unique_ptr<TargetClient> connect_tenure(const WorkerJob& job);
 std::unique_ptr<TargetClient> connect_valkey(const WorkerJob& job);
 std::unique_ptr<TargetClient> connect_echo(const WorkerJob& job);
 std::unique_ptr<TargetClient> connect_noop(const WorkerJob& job);
+std::unique_ptr<TargetClient> connect_store(const WorkerJob& job);  // copies, sockets, or values in Valkey
 
 }  // namespace tenure::bench

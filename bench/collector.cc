@@ -10,6 +10,14 @@ constexpr int kMostSamples = 180;
 
 bool on_terminal() { return isatty(STDERR_FILENO) != 0; }
 
+double missed_share(const Counts<Total>& counts) {
+  const uint64_t missed =
+      counts[Total::kBusy] + counts[Total::kFailedAccesses] + counts[Total::kSkippedAccesses];
+  return missed == 0
+             ? 0
+             : static_cast<double>(missed) / static_cast<double>(missed + counts[Total::kGoodAccesses]);
+}
+
 }  // namespace
 
 void show_status(std::string_view line) {
@@ -63,6 +71,9 @@ Results Collector::finish() {
       }
       for (const KindTally& kind : host.kinds) claims += kind.claim;
       host.worst_host_p99_us = claims.quantile_us(0.99);
+      host.good_bytes_by_host.resize(workload.hosts);
+      host.good_bytes_by_host[raw(workload.head_of(workers_[first]))] = host.tally.counts[Total::kGoodBytes];
+      host.worst_host_missed_share = missed_share(host.tally.counts);
       results_.phases[phase] += host;
       whole_run += claims;
     }
@@ -104,6 +115,9 @@ void Collector::take_second() {
 void Collector::take_sample(Duration time) {
   results_.samples.push_back({in_seconds(time), context_.processes.private_bytes()});
   testbed_.measure(results_.samples.back());
+  for (const uint32_t worker : workers_) {
+    results_.samples.back().buffer_bytes += context_.board.seat(worker).buffer_bytes;
+  }
   sample_due_ += std::max<Duration>(5s, demand_.end() / kMostSamples);
 }
 

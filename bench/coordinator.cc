@@ -24,9 +24,15 @@ std::unique_ptr<Testbed> start_testbed(const RunContext& context) {
       return start_valkey(context);
     case Target::kEcho:
       return start_echo(context);
+    case Target::kSockets:
+      return start_sockets(context);
     default:
       return std::make_unique<Testbed>();
   }
+}
+
+Cores cores_for(const Workload& workload, const RunOptions& options) {
+  return divide_cores(options.server_cores, workload.light_hosts > 0 ? options.light_cores : 0);
 }
 
 }  // namespace
@@ -39,7 +45,8 @@ Coordinator::Coordinator(const Workload& workload, const RunOptions& options, st
       scratch_(options.keep),
       board_(workload),
       ledger_(workload.blocks),
-      processes_(scratch_.path(), part_ ? 0 : options.server_cores),
+      contents_(workload),
+      processes_(scratch_.path(), workload_, part_ ? divide_cores(0, 0) : cores_for(workload, options)),
       context_{workload_, options_, scratch_.path(), loop_, processes_, board_, ledger_},
       testbed_(part_ ? std::make_unique<Testbed>() : start_testbed(context_)) {
   for (uint32_t worker = 0; worker < workload.workers(); ++worker) {
@@ -101,7 +108,10 @@ void Coordinator::start_workers() {
                 .board = board_.path(),
                 .ledger = ledger_.path(),
                 .device_blocks = {workload_.blocks},
-                .reserve = options_.reserve};
+                .reserve = options_.reserve,
+                .encrypt = options_.encrypt,
+                .stripes = options_.stripes,
+                .contents = contents_.path()};
   part_ ? describe_cluster(cluster::load_config(part_->dir), job) : testbed_->describe(job);
   if (job.target != Target::kTenure) job.device_blocks = {workload_.blocks};
   device_blocks_ = job.device_blocks;

@@ -1,6 +1,7 @@
 // One run, from starting its processes to the verdict. Destroying it ends them all and cleans up.
 #pragma once
 
+#include "bench/contents.h"
 #include "bench/demand.h"
 #include "bench/scratch.h"
 #include "bench/testbed.h"
@@ -49,6 +50,7 @@ class Coordinator {
   const Scratch scratch_;
   const Board board_;
   const HolderLedger ledger_;
+  const Contents contents_;
   net::Loop loop_;
   Processes processes_;
   const RunContext context_;

@@ -4,19 +4,21 @@
 
 #include <sched.h>
 
-#include <optional>
-
 namespace tenure::bench {
 
 struct Cores {
   cpu_set_t servers;
+  cpu_set_t light_hosts;
   cpu_set_t others;
 };
 
 // About a third of them, on a machine with enough to divide.
 unsigned default_server_cores();
 
-// Nothing for 0, which leaves all cores to all. Throws std::invalid_argument if none would be left over.
-std::optional<Cores> divide_cores(unsigned for_servers);
+// An eighth, likewise.
+unsigned default_light_cores();
+
+// Those who get 0 share the others' cores. Throws std::invalid_argument if none would be left over.
+Cores divide_cores(unsigned for_servers, unsigned for_light_hosts);
 
 }  // namespace tenure::bench

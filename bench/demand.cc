@@ -6,10 +6,12 @@
 namespace tenure::bench {
 namespace {
 
-// Head 0 is the busiest until a phase reshuffles.
+// Of the hosts that are not light. The first is the busiest until a phase reshuffles.
 std::vector<double> first_weights(const Workload& workload) {
   std::vector<double> weights;
-  for (uint32_t rank = 1; rank <= workload.hosts; ++rank) weights.push_back(std::pow(rank, -workload.skew));
+  for (uint32_t rank = 1; rank <= workload.hosts - workload.light_hosts; ++rank) {
+    weights.push_back(std::pow(rank, -workload.skew));
+  }
   return weights;
 }
 
@@ -18,6 +20,12 @@ std::vector<double> shares_in(const Phase& phase, std::vector<double> shares) {
   const double sum = std::accumulate(shares.begin(), shares.end(), 0.0);
   for (double& share : shares) share /= sum;
   return shares;
+}
+
+double part_of_kind(const Workload& workload, uint32_t worker, const Kind& kind, double blocks) {
+  double all_space = 0;
+  for (const Kind& each : workload.kinds) all_space += each.space;
+  return workload.uses(workload.head_of(worker), kind) ? blocks * kind.space / all_space : 0;
 }
 
 }  // namespace
@@ -31,6 +39,9 @@ Demand::Demand(const Workload& workload) : workload_(workload), starts_{0s}, fir
     first_seconds_.push_back(first_seconds_.back() + std::chrono::ceil<std::chrono::seconds>(length).count());
     if (phase.reshuffle) random.shuffle(weights);
     shares_.push_back(shares_in(phase, weights));
+    if (const uint32_t light = workload.light_hosts; light > 0) {
+      shares_.back().insert(shares_.back().begin(), light, 1.0 / light);
+    }
   }
 }
 
@@ -49,7 +60,8 @@ void Arrivals::enter_second_at(Duration time) {
   due_ = demand_.start_of(second);
   second_ends_ = demand_.end_of(second);
   gaps_ = Random(workload_.seed, Stream::kArrivals, worker_, second.index);
-  const double rate = workload_.phases[second.phase].rate * demand_.share(second.phase, worker_);
+  const double rate = workload_.rate_of(workload_.phases[second.phase], workload_.head_of(worker_)) *
+                      demand_.share(second.phase, worker_);
   mean_gap_ns_ = rate > 0 ? 1e9 / rate : 0;
 }
 
@@ -79,13 +91,13 @@ Targets::Targets(const Workload& workload, const Demand& demand, uint32_t worker
   angle_ = 2 * std::numbers::pi * random.unit();
   radians_per_second_ = 2 * std::numbers::pi / std::lerp(5.0, 20.0, random.unit());
 
-  double all_space = 0;
-  for (const Kind& kind : workload.kinds) all_space += kind.space;
   for (size_t phase = 0; phase < workload.phases.size(); ++phase) {
-    const double blocks =
-        workload.phases[phase].fill * static_cast<double>(workload.blocks) * demand.share(phase, worker);
+    double fill = workload.phases[phase].fill;
+    if (workload.is_light(workload.head_of(worker))) fill = std::min(fill, 1.0);
+    const double blocks = fill * static_cast<double>(workload.blocks) * demand.share(phase, worker);
     means_.emplace_back();
-    for (const Kind& kind : workload.kinds) means_.back().push_back(blocks * kind.space / all_space);
+    for (const Kind& kind : workload.kinds)
+      means_.back().push_back(part_of_kind(workload, worker, kind, blocks));
   }
 }
 
@@ -100,6 +112,26 @@ double Targets::highest(size_t kind) const {
     most = std::max(most, means_[phase][kind] * (1 + workload_.phases[phase].swing));
   }
   return std::min(most, static_cast<double>(workload_.blocks));
+}
+
+double part_of_pool(const Workload& workload, const Demand& demand, size_t phase, uint32_t worker) {
+  const double blocks = static_cast<double>(workload.blocks) * demand.share(phase, worker);
+  double part = 0;
+  for (const Kind& kind : workload.kinds) part += part_of_kind(workload, worker, kind, blocks);
+  return part;
+}
+
+std::vector<PoolBlock> fixed_parts(const Workload& workload) {
+  const Demand demand(workload);
+  std::vector<PoolBlock> starts{0};
+  for (uint32_t worker = 0; worker < workload.workers(); ++worker) {
+    double most = 1;
+    for (size_t phase = 0; phase < workload.phases.size(); ++phase) {
+      most = std::max(most, part_of_pool(workload, demand, phase, worker));
+    }
+    starts.push_back(starts.back() + std::llround(std::ceil(most)));
+  }
+  return starts;
 }
 
 }  // namespace tenure::bench

@@ -34,7 +34,7 @@ class Demand {
     return {phase, first_seconds_[phase] + static_cast<uint32_t>((time - starts_[phase]) / 1s)};
   }
 
-  // Of all calls, and of all space.
+  // Of the calls and the space of the light hosts if it is on one, and otherwise of the others'.
   double share(size_t phase, uint32_t worker) const;
 
  private:
@@ -82,5 +82,10 @@ class Targets {
   double angle_;
   double radians_per_second_;
 };
+
+// For a target that cannot move blocks between workers: the part of the pool that is one's in a phase.
+double part_of_pool(const Workload& workload, const Demand& demand, size_t phase, uint32_t worker);
+// Where each worker's blocks begin if it has its largest part throughout, and then where the last one's end.
+std::vector<PoolBlock> fixed_parts(const Workload& workload);
 
 }  // namespace tenure::bench

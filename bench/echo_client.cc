@@ -28,11 +28,19 @@ class EchoClient : public TargetClient {
     reserves_ ? answer(id, false, Outcome::kDone) : send_cases(id, blocks);
   }
 
-  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView data) override {
+  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView data,
+             Duration /*timeout*/) override {
+    for (; data.size() > kBlockBytes; data = data.subspan(kBlockBytes)) {
+      bulk_->send(Op::kStore, bytes_of(Range{.length = kBlockBytes}), data.first(kBlockBytes), [](auto) {});
+    }
     bulk_->send(Op::kStore, bytes_of(Range{.length = data.size()}), data, on_reply<true>(access));
   }
 
-  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> into) override {
+  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> into,
+            Duration /*timeout*/) override {
+    for (; into.size() > kBlockBytes; into = into.subspan(kBlockBytes)) {
+      bulk_->send(Op::kLoad, bytes_of(Range{.length = kBlockBytes}), {}, [](auto) {});
+    }
     bulk_->send(Op::kLoad, bytes_of(Range{.length = into.size()}), {}, on_reply<true>(access));
   }
 

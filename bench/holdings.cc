@@ -11,6 +11,8 @@ namespace {
 // Reads of fresh claims are no part of any workload, so there are few.
 constexpr uint64_t kStampsPerFreshRead = 16;
 constexpr size_t kLateWrites = 8;
+// Whole writes need no buffers, so a worker's bound can be wide enough for the target to meet the overload.
+constexpr uint64_t kWritesAlwaysAllowed = 1 << 30;
 constexpr Duration kTakesOutlastDevice = 1s;  // at most, as docs/reserves.md promises
 
 // Every word differs from zero and from its neighbours, and a whole block is filled at the speed of memory.
@@ -25,6 +27,23 @@ void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {
   std::memcpy(at, &word, bytes.size() % sizeof word);
 }
 
+bool is_zeros(ByteView bytes) {
+  return bytes[0] == std::byte{} && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0;
+}
+
+// In proportion to its calls, but enough to check one claim while the next is read.
+BlockCount most_under_way(const WorkerJob& job) {
+  const Workload& workload = job.workload;
+  if (workload.most_whole_blocks() == 0) return 0;
+  const Demand demand(workload);
+  double share = 0;
+  for (size_t phase = 0; phase < workload.phases.size(); ++phase) {
+    share = std::max(share, demand.share(phase, job.worker));
+  }
+  const auto part = static_cast<uint64_t>(share * static_cast<double>(workload.under_way));
+  return std::max(part / kBlockBytes, 2 * workload.most_whole_blocks());
+}
+
 }  // namespace
 
 Holdings::Holdings(const WorkerJob& job, TargetClient& client, Recorder& recorder, const Board& board,
@@ -33,9 +52,14 @@ Holdings::Holdings(const WorkerJob& job, TargetClient& client, Recorder& recorde
       client_(client),
       recorder_(recorder),
       run_state_(board.run_state()),
-      checks_(board.seat(job.worker).checks),
+      seat_(board.seat(job.worker)),
+      checks_(seat_.checks),
       ledger_(ledger),
+      contents_(job.workload, job.contents),
+      most_under_way_(most_under_way(job)),
+      buffers_(most_under_way_),
       holding_(job.workload.kinds.size()),
+      all_in_use_at_(holding_.size()),
       stamps_(job.workload.seed, Stream::kStamps, job.worker, getpid()) {
   PoolBlock end = 0;
   for (const BlockCount blocks : job.device_blocks) views_.push_back({.end = end += blocks});
@@ -64,6 +88,7 @@ ClaimId Holdings::claim(const Wish& wish) {
                              kind.when_refused == WhenRefused::kWait && !filling};
   holding_[wish.kind] += wish.blocks;
   ++calls_;
+  block_accesses_ += work_after_claim(entries_[id]);
   kind.replaces() && !filling ? client_.replace(id, request, evictors_[wish.kind])
                               : client_.claim(id, request);
   return id;
@@ -79,11 +104,16 @@ std::optional<ClaimId> Holdings::evict(size_t kind) {
   for (size_t device = 0; device < views_.size(); ++device) {
     prompt[device] = views_[device].life != LifeId::kNone && ledger_[views_[device].life].held > 0;
   }
+  size_t seen = 0;
+  size_t in_use = 0;
   const std::optional<ClaimId> victim = listener_->pick_victim(kind, [&](ClaimId id) {
+    ++seen;
+    in_use += entries_[id].accesses > 0 ? 1 : 0;
     if (!client_.is_late(id)) return entries_[id].accesses == 0;
     prompt.reset(raw(ledger_[entries_[id].life].name.device));
     return prompt.none() && entries_[id].accesses == 0;
   });
+  if (seen > 0 && in_use == seen) all_in_use_at_[kind] = now();
   if (!victim) return std::nullopt;
   Entry& entry = entries_[*victim];
   ledger_.strike(entry.life, blocks_of(*victim));
@@ -108,7 +138,14 @@ void Holdings::release(ClaimId id, Instant due, bool read_stamps_first) {
 
 // A stamp that is still being written cannot be judged.
 void Holdings::check_stamp(ClaimId id) {
-  if (entries_[id].stamp != 0 && entries_[id].accesses == 0) access(id, Intent::kReadStamp, 0);
+  const Entry& entry = entries_[id];
+  if (entry.stamp != 0 && entry.accesses == 0 && has_buffer(entry, 1)) access(id, Intent::kReadStamp, 0);
+}
+
+bool Holdings::read(ClaimId id, Instant due) {
+  if (!buffers_.has_room(size_of(id))) return false;
+  touch(id, Intent::kRead, due);
+  return true;
 }
 
 void Holdings::miss(Instant due, size_t kind, bool is_claim) {
@@ -185,6 +222,7 @@ void Holdings::give_up() {
 void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
   const TimedCall call = entries_[id].call;
   --calls_;
+  block_accesses_ -= work_after_claim(entries_[id]);
   if (answer.outcome == Outcome::kDone) {
     const std::span<const PoolBlock> blocks = blocks_of(id);
     const auto view = std::ranges::upper_bound(views_, blocks.empty() ? 0 : blocks[0], {}, &View::end);
@@ -202,7 +240,7 @@ void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
       return hold(id, static_cast<DeviceIndex>(view - views_.begin()), blocks);
   } else {
     if (answer.outcome == Outcome::kLost && recorder_.was_hit()) recorder_.note_fence(answer.at);
-    recorder_.claim(call, answer);
+    recorder_.claim(call, answer, all_in_use_at_[call.kind] >= call.sent);
   }
   holding_[call.kind] -= call.blocks;
   listener_->on_denied(id, wish_of(id), answer.outcome);
@@ -221,9 +259,10 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   // A reserve claimed its blocks at some earlier time, perhaps before a fence.
   ledger_.enter(entry.life, blocks, is_take(entry.call) ? Instant() : entry.call.sent);
   ledger_[entry.life].held += entry.call.blocks;
-  const bool reads_first = entry.stamp % kStampsPerFreshRead == 0;
+  const bool reads_first = entry.stamp % kStampsPerFreshRead == 0 && has_buffer(entry, entry.call.blocks);
   if (reads_first) entry.times_stamp = false;
-  if (entry.stamp != 0) touch(id, reads_first ? Intent::kReadFresh : Intent::kStamp);
+  const Instant due = entry.call.due - entry.call.earlier;
+  if (entry.stamp != 0) reads_first ? touch(id, Intent::kReadFresh, due) : stamp(id, due);
   listener_->on_granted(id, wish_of(id));
 }
 
@@ -242,42 +281,68 @@ void Holdings::on_release(ClaimId id, const TargetAnswer& answer) {
 }
 
 void Holdings::on_access(AccessId id, const TargetAnswer& answer) {
-  const ClaimId claim = accesses_[id].claim;
-  const Intent intent = accesses_[id].intent;
+  const Access& access = accesses_[id];
+  const ClaimId claim = access.claim;
+  const Intent intent = access.intent;
   Entry& entry = entries_[claim];
-  if (answer.outcome == Outcome::kDone) {
-    judge(accesses_[id], entry);
-  } else {
+  const TimedAccess timed{access.due, kind_of(entry).touches_all ? access.bytes.size() : 0,
+                          intent == Intent::kRead};
+  const bool done = answer.outcome == Outcome::kDone;
+  if (done) {
+    judge(access, entry);
+  } else if (answer.outcome == Outcome::kLost) {
+    entry.stamp = 0;
+    checks_[Check::kLateWritesRejected] += intent == Intent::kWriteLate ? 1 : 0;
+    lose(entry.life, false);
+  } else if (intent != Intent::kRead && intent != Intent::kReadStamp) {
     entry.stamp = 0;  // a write may have landed in part
-    if (answer.outcome == Outcome::kLost) {
-      checks_[Check::kLateWritesRejected] += intent == Intent::kWriteLate ? 1 : 0;
-      lose(entry.life, false);
-    }
   }
-  spare_accesses_.push_back(id);
-  if (intent == Intent::kStream) streaming_ = false;
-  block_accesses_ -= work_of_access(entry);
-  if (--entry.accesses > 0) return;
-  if (std::exchange(entry.times_stamp, false) && answer.outcome != Outcome::kLost)
-    recorder_.written(entry.call, answer.at);
-  if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost) {
-    touch(claim, Intent::kStamp);
+  if (intent == Intent::kStamp || intent == Intent::kRead || (intent == Intent::kReadFresh && !done)) {
+    recorder_.access(timed, answer);
   }
+  end_access(id);
+  if (entry.accesses > 0) return;
+  if (std::exchange(entry.times_stamp, false) && entry.stamp != 0) recorder_.written(entry.call, answer.at);
+  if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost)
+    stamp(claim, timed.due);
   advance(claim);
 }
 
+void Holdings::end_access(AccessId id) {
+  const Access& access = accesses_[id];
+  Entry& entry = entries_[access.claim];
+  --entry.accesses;
+  if (access.intent == Intent::kRead) --entry.reads;
+  if (access.intent == Intent::kStream) streaming_ = false;
+  block_accesses_ -= work_of_access(entry, access.bytes.size());
+  if (!is_read(access.intent)) {
+    bytes_being_written_ -= access.bytes.size();
+  } else if (kind_of(entry).touches_all) {
+    buffers_.take_back(access.bytes);
+  }
+  spare_accesses_.push_back(id);
+}
+
 void Holdings::judge(const Access& access, Entry& entry) {
-  if (access.intent != Intent::kReadFresh && access.intent != Intent::kReadStamp) {
+  if (!is_read(access.intent)) {
     std::atomic<Instant>& wrote_at = ledger_[entry.life].wrote_at;
     wrote_at = std::max(wrote_at.load(), access.sent);  // answers may come out of order
-    if (access.buffer.size() == kBlockBytes) recorder_.streamed(now(), access.buffer.size());
-  } else if (client_.keeps_data() && entry.stamp != 0) {
-    const bool fresh = access.intent == Intent::kReadFresh;
-    expected_.assign(access.buffer.size(), {});
-    if (!fresh) fill_with_stamp(expected_, entry.stamp, access.offset);
-    ++checks_[fresh ? Check::kFreshRead : Check::kStampsRead];
-    if (access.buffer != expected_) ++checks_[fresh ? Check::kFreshNotZero : Check::kStampsChanged];
+    if (access.bytes.size() >= kBlockBytes) recorder_.streamed(now(), access.bytes.size());
+  } else if (access.intent == Intent::kReadFresh) {
+    if (!client_.clears_new_claims()) return;
+    ++checks_[Check::kFreshRead];
+    if (!is_zeros(access.bytes)) ++checks_[Check::kFreshNotZero];
+  } else if (client_.keeps_data()) {
+    ++checks_[Check::kStampsRead];
+    if (!bears_stamp(access, entry)) ++checks_[Check::kStampsChanged];
   }
+}
+
+bool Holdings::bears_stamp(const Access& access, const Entry& entry) {
+  if (kind_of(entry).touches_all) return contents_.matches(access.stamp, access.offset, access.bytes);
+  expected_.resize(access.buffer.size());
+  fill_with_stamp(expected_, access.stamp, access.offset);
+  return access.buffer == expected_;
 }
 
 // Takes the next step for a claim that is on its way out, once its accesses are over.
@@ -287,20 +352,32 @@ void Holdings::advance(ClaimId id) {
   if (entry.state == State::kLost) return recycle(id);
   if (entry.state != State::kLeaving) return;
   if (entry.stamp != 0 && std::exchange(entry.reads_before_release, false)) {
-    return touch(id, Intent::kReadStamp);
+    if (has_buffer(entry, entry.call.blocks)) return touch(id, Intent::kReadStamp);
+    recorder_.skipped(entry.call.due);
   }
   ledger_.strike(entry.life, blocks_of(id));
   entry.state = State::kReleasing;
   client_.release(id, entry.call.blocks);
 }
 
-void Holdings::touch(ClaimId id, Intent intent) {
-  const uint64_t last = entries_[id].call.blocks - 1;
-  const uint64_t step = kind_of(entries_[id]).touches_all ? 1 : std::max<uint64_t>(last, 1);
-  for (uint64_t block = 0; block <= last; block += step) access(id, intent, block * kBlockBytes);
+// The first write of a claim. Before the phases none is skipped.
+void Holdings::stamp(ClaimId id, Instant due) {
+  Entry& entry = entries_[id];
+  const bool too_much = bytes_being_written_ >= std::max(most_under_way_ * kBlockBytes, kWritesAlwaysAllowed);
+  const bool too_late = kind_of(entry).touches_all && now() >= due + kGoodWithin;
+  if (due == Instant() || !(too_much || too_late)) return touch(id, Intent::kStamp, due);
+  entry.stamp = 0;
+  recorder_.skipped(due);
 }
 
-void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
+void Holdings::touch(ClaimId id, Intent intent, Instant due) {
+  const uint32_t blocks = entries_[id].call.blocks;
+  if (kind_of(entries_[id]).touches_all) return access(id, intent, 0, blocks, due);
+  access(id, intent, 0, 1, due);
+  if (blocks > 1) access(id, intent, (blocks - 1) * kBlockBytes, 1, due);
+}
+
+void Holdings::access(ClaimId id, Intent intent, uint64_t offset, uint32_t blocks, Instant due) {
   if (spare_accesses_.empty()) {
     spare_accesses_.push_back(accesses_.size());
     accesses_.emplace_back();
@@ -309,16 +386,27 @@ void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
   spare_accesses_.pop_back();
   Entry& entry = entries_[id];
   ++entry.accesses;
-  block_accesses_ += work_of_access(entry);
+  if (intent == Intent::kRead) ++entry.reads;
+  const bool whole = kind_of(entry).touches_all;
+  const size_t size = whole || intent == Intent::kStream ? blocks * kBlockBytes : kind_of(entry).touch;
+  block_accesses_ += work_of_access(entry, size);
   Access& access = accesses_[access_id];
-  access = {id, intent, offset, now(), std::move(access.buffer)};
-  access.buffer.resize(intent == Intent::kStream ? kBlockBytes : kind_of(entry).touch);
-  if (intent == Intent::kReadFresh || intent == Intent::kReadStamp) {
-    std::ranges::fill(access.buffer, std::byte{0xee});  // so that a read that brings nothing cannot pass
-    client_.read(id, access_id, offset, access.buffer);
+  access = {id, intent, entry.stamp, offset, now(), due, std::move(access.buffer)};
+  const Duration timeout =
+      whole && due != Instant() ? std::max<Duration>(due + kGoodWithin - access.sent, 0s) : kDefaultTimeout;
+  if (!whole) access.buffer.resize(size);
+  if (is_read(intent)) {
+    const std::span<std::byte> into = whole ? buffers_.lend(blocks) : access.buffer;
+    if (whole) seat_.buffer_bytes = buffers_.bytes_ever_used();
+    // So that a read that brings nothing cannot pass. ReadBuffers sees to that for all but zeros.
+    if (!whole || intent == Intent::kReadFresh) std::memset(into.data(), 0xee, into.size());
+    access.bytes = into;
+    client_.read(id, access_id, offset, into, timeout);
   } else {
-    if (intent != Intent::kStream) fill_with_stamp(access.buffer, entry.stamp, offset);
-    client_.write(id, access_id, offset, access.buffer);
+    if (!whole && intent != Intent::kStream) fill_with_stamp(access.buffer, entry.stamp, offset);
+    access.bytes = whole ? contents_.of(entry.stamp, offset, size) : access.buffer;
+    bytes_being_written_ += size;
+    client_.write(id, access_id, offset, access.bytes, timeout);
   }
 }
 

@@ -6,6 +6,8 @@
 
 #include <functional>
 
+#include "bench/contents.h"
+#include "bench/read_buffers.h"
 #include "bench/recorder.h"
 
 namespace tenure::bench {
@@ -46,6 +48,9 @@ class Holdings {
   // REQUIRES, as does check_stamp(): is_granted(id).
   void release(ClaimId id, Instant due, bool read_stamps_first);
   void check_stamp(ClaimId id);
+  // Reads a whole claim. False if there is no buffer for it yet. REQUIRES: is_readable().
+  bool read(ClaimId id, Instant due);
+  void skip_read(Instant due) { recorder_.skipped(due); }
   bool share_device(ClaimId a, ClaimId b) const { return entries_[a].life == entries_[b].life; }
   // Counts a call that was so late that it was never sent.
   void miss(Instant due, size_t kind, bool is_claim);
@@ -62,22 +67,27 @@ class Holdings {
   void give_up();
 
   bool is_granted(ClaimId id) const { return entries_[id].state == State::kHeld; }
+  // Whether it is a claim of that kind, and has been written.
+  bool is_readable(ClaimId id, size_t kind) const {
+    const Entry& entry = entries_[id];
+    return is_granted(id) && entry.call.kind == kind && entry.stamp != 0 && entry.accesses == entry.reads;
+  }
   BlockCount holding(size_t kind) const { return holding_[kind]; }  // as if every call under way succeeds
   uint32_t size_of(ClaimId id) const { return entries_[id].call.blocks; }
-  size_t calls_under_way() const { return calls_; }
-  // Those calls, and the reads and writes that a closed loop must wait for, one for each block.
+  // Claims and releases, and the reads and writes that a closed loop must wait for, one for each block.
   size_t work_under_way() const { return calls_ + block_accesses_; }
   bool is_quiet() const { return calls_ == 0 && spare_accesses_.size() == accesses_.size(); }
 
  private:
   enum class State : uint8_t { kUnused, kClaiming, kHeld, kLeaving, kReleasing, kLost };
-  enum class Intent : uint8_t { kReadFresh, kStamp, kReadStamp, kWriteLate, kStream };
+  enum class Intent : uint8_t { kReadFresh, kStamp, kReadStamp, kRead, kWriteLate, kStream };
 
   struct Entry {
     TimedCall call;      // the claim, and then the release
     uint64_t stamp = 0;  // 0: none
     LifeId life{};
     uint16_t accesses = 0;
+    uint16_t reads = 0;  // those of them that are kRead
     State state = State::kUnused;
     bool pinned = false;
     bool reads_before_release = false;
@@ -87,9 +97,12 @@ class Holdings {
   struct Access {
     ClaimId claim = 0;
     Intent intent{};
+    uint64_t stamp = 0;
     uint64_t offset = 0;
     Instant sent;
-    Bytes buffer;
+    Instant due;   // of its insert or its read; zero for the benchmark's own checks
+    Bytes buffer;  // unless its claim is written whole
+    ByteView bytes;
   };
 
   // What this worker knows of one device.
@@ -107,10 +120,19 @@ class Holdings {
   void on_release(ClaimId id, const TargetAnswer& answer);
   void on_access(AccessId id, const TargetAnswer& answer);
   void judge(const Access& access, Entry& entry);
+  bool bears_stamp(const Access& access, const Entry& entry);
   void hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> blocks);
   void advance(ClaimId id);
-  void touch(ClaimId id, Intent intent);
-  void access(ClaimId id, Intent intent, uint64_t offset);
+  void stamp(ClaimId id, Instant due);
+  void touch(ClaimId id, Intent intent, Instant due = {});
+  void access(ClaimId id, Intent intent, uint64_t offset, uint32_t blocks = 1, Instant due = {});
+  void end_access(AccessId id);
+  static bool is_read(Intent intent) {
+    return intent == Intent::kReadFresh || intent == Intent::kReadStamp || intent == Intent::kRead;
+  }
+  bool has_buffer(const Entry& entry, BlockCount blocks) const {
+    return !kind_of(entry).touches_all || buffers_.has_room(blocks);
+  }
   void write_late(LifeId life);
   void look_for_fences();
   void lose(LifeId life, bool wiped);
@@ -118,8 +140,13 @@ class Holdings {
   void recycle(ClaimId id);
   const Kind& kind_of(const Entry& entry) const { return job_.workload.kinds[entry.call.kind]; }
   // A take waits for nothing, so only its writes can hold a closed loop back.
-  size_t work_of_access(const Entry& entry) const {
-    return kind_of(entry).touches_all || kind_of(entry).replaces() ? 1 : 0;
+  size_t work_of_access(const Entry& entry, size_t bytes) const {
+    if (kind_of(entry).touches_all) return bytes / kBlockBytes;
+    return kind_of(entry).replaces() ? 1 : 0;
+  }
+  // A claim that will be written whole counts by its blocks from the start, the call being one of them.
+  size_t work_after_claim(const Entry& entry) const {
+    return kind_of(entry).touches_all && entry.stamp != 0 ? entry.call.blocks - 1 : 0;
   }
   bool is_take(const TimedCall& call) const {
     return job_.reserve > 0 && !job_.workload.kinds[call.kind].contiguous;
@@ -131,18 +158,24 @@ class Holdings {
   TargetClient& client_;
   Recorder& recorder_;
   const RunState& run_state_;
+  WorkerState& seat_;
   Counts<Check>& checks_;
   HolderLedger& ledger_;
   Listener* listener_ = nullptr;
+  const Contents contents_;
+  const BlockCount most_under_way_;  // its part of Workload::under_way
+  ReadBuffers buffers_;
 
   std::vector<Entry> entries_;
   std::vector<ClaimId> spare_entries_;
   std::vector<Access> accesses_;
   std::vector<AccessId> spare_accesses_;
   std::vector<View> views_;
-  std::vector<BlockCount> holding_;   // by kind
-  std::vector<NextVictim> evictors_;  // by kind
+  std::vector<BlockCount> holding_;     // by kind
+  std::vector<NextVictim> evictors_;    // by kind
+  std::vector<Instant> all_in_use_at_;  // by kind: when an eviction last found that
   size_t calls_ = 0;
+  uint64_t bytes_being_written_ = 0;
   size_t block_accesses_ = 0;
   bool streaming_ = false;
   Random stamps_;

@@ -57,23 +57,37 @@ class FakeClient : public TargetClient {
     }
     answer(id, false, verdict());
   }
-  void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) override {
-    if (!rejects) pool_.data[claims_[id].at(offset / kBlockBytes)].assign(data.begin(), data.end());
-    answer(access, true, verdict());
+  void write(ClaimId id, AccessId access, uint64_t offset, ByteView data, Duration timeout) override {
+    for (size_t done = 0; done < data.size() && !rejects && !fails_accesses; done += kBlockBytes) {
+      pool_.data[claims_[id].at((offset + done) / kBlockBytes)] =
+          copy_of(data.subspan(done, std::min<size_t>(data.size(), kBlockBytes)));
+    }
+    last_timeout = timeout;
+    answer(access, true, fails_accesses.value_or(verdict()));
   }
-  void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into) override {
-    Bytes bytes = pool_.data[claims_[id].at(offset / kBlockBytes)];
-    bytes.resize(into.size());
-    std::ranges::copy(bytes, into.begin());
-    answer(access, true, verdict());
+  void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into,
+            Duration timeout) override {
+    for (size_t done = 0; done < into.size() && brings_bytes; done += kBlockBytes) {
+      Bytes bytes = pool_.data[claims_[id].at((offset + done) / kBlockBytes)];
+      bytes.resize(std::min<size_t>(into.size(), kBlockBytes));
+      std::ranges::copy(bytes, into.subspan(done).begin());
+    }
+    ++reads_of[id];
+    last_timeout = timeout;
+    answer(access, true, fails_accesses.value_or(verdict()));
   }
   void poll(Instant /*until*/) override {}
   void list_blocks(ClaimId id, std::vector<PoolBlock>& blocks) const override { blocks = claims_.at(id); }
   bool keeps_data() const override { return true; }
+  bool clears_new_claims() const override { return true; }
   std::vector<uint64_t> incarnations() const override { return {raw(incarnation), raw(incarnation)}; }
 
   Incarnation incarnation{1};
   bool rejects = false;
+  bool brings_bytes = true;
+  std::optional<Outcome> fails_accesses;
+  Duration last_timeout{};
+  std::map<ClaimId, int> reads_of;
 
  private:
   Outcome verdict() const { return rejects ? Outcome::kLost : Outcome::kDone; }
@@ -301,8 +315,8 @@ TEST_F(Bench, ARefusalWithRoomCountsAsTheSlowestClaimUnlessContiguous) {
   pool.fails_claims = Outcome::kRefused;
   for (const uint32_t blocks : {189, 190}) a.claim(blocks);
   for (const uint32_t blocks : {99, 100}) a.claim(blocks, 1);
-  EXPECT_THAT(board.kind(0, 0, 0).counts.values, ElementsAre(3, 1, 2, 1));
-  EXPECT_THAT(board.kind(0, 0, 1).counts.values, ElementsAre(2, 0, 2, 1));
+  EXPECT_THAT(board.kind(0, 0, 0).counts.values, ElementsAre(3, 1, 2, 1, 0));
+  EXPECT_THAT(board.kind(0, 0, 1).counts.values, ElementsAre(2, 0, 2, 1, 0));
   EXPECT_GE(Duration(board.kind(0, 0, 0).claim.max_ns), kDefaultTimeout);
   EXPECT_EQ(board.phase(0, 0).refusal.count(), 3);
 }
@@ -442,6 +456,148 @@ TEST_F(Bench, AReplayChecksHitsAndEvictsTheLeastRecentlyUsed) {
   EXPECT_EQ(pool.released[0], 60);
   EXPECT_EQ(host.holdings.holding(0), 180);
   EXPECT_EQ(leaks(), 0);
+}
+
+TEST_F(Bench, AFailedStampIsCountedAndNotTimed) {
+  a.client.fails_accesses = Outcome::kUnanswered;
+  for (int round = 0; round < 100; ++round) a.claim(1);
+  EXPECT_EQ(totals()[Total::kFailedAccesses], 100);
+  EXPECT_EQ(board.phase(0, 0).written.count(), 0);
+}
+
+TEST_F(Bench, ARefusalIsAtAShareOnlyWhileEveryClaimIsInUse) {
+  Workload workload = two_hosts();
+  workload.kinds[0].when_refused = WhenRefused::kReplace;
+  Host host(*this, 0, workload);
+  host.claim(4);
+  host.holdings.write_late();
+  publish_room();
+  pool.fails_claims = Outcome::kRefused;
+  const Counts<Claims>& counts = board.kind(0, 0, 0).counts;
+  host.claim(4);
+  EXPECT_THAT(counts.values, ElementsAre(2, 1, 1, 0, 1));
+  EXPECT_LT(Duration(board.kind(0, 0, 0).claim.max_ns), kDefaultTimeout);
+  host.claim(4);  // it has a victim
+  host.claim(4);  // it holds nothing
+  EXPECT_THAT(counts.values, ElementsAre(4, 1, 3, 2, 1));
+}
+
+// Calls fall due in the future, so that no slowness of the machine makes one late.
+class Whole : public Bench {
+ protected:
+  static Workload whole() {
+    Workload workload = two_hosts();
+    workload.under_way = 16 * kBlockBytes;  // half is this worker's
+    workload.kinds[0] = {.max_blocks = 2, .touch_share = 1, .touches_all = true};
+    return workload;
+  }
+  ClaimId insert(Duration due_in = 1min) {
+    const ClaimId id = host.holdings.claim({.due = now() + due_in, .blocks = 2, .stamped = true});
+    host.settle();
+    return id;
+  }
+  void read(ClaimId id) {
+    ASSERT_TRUE(host.holdings.is_readable(id, 0) && host.holdings.read(id, now() + 1min));
+    host.settle();
+  }
+
+  Host host{*this, 0, whole()};
+};
+
+TEST_F(Whole, EveryByteOfAReadIsChecked) {
+  const ClaimId id = insert();
+  read(id);
+  EXPECT_EQ(totals()[Total::kGoodBytes], 4 * kBlockBytes);
+  uint64_t spoilt = 0;
+  for (const size_t at : {0UL, 1234567UL, kBlockBytes, 2 * kBlockBytes - 1}) {
+    std::byte& byte = pool.data[at / kBlockBytes][at % kBlockBytes];
+    for (int flips = 0; flips < 2; ++flips) byte ^= std::byte{1}, read(id);
+    EXPECT_EQ(checks()[Check::kStampsChanged], ++spoilt);
+  }
+  std::swap(pool.data[0], pool.data[1]);
+  read(id);
+  EXPECT_EQ(checks()[Check::kStampsChanged], ++spoilt);
+}
+
+TEST_F(Whole, AReadThatBringsNothingDoesNotPassOnTheLastOnesBytes) {
+  const ClaimId id = insert();
+  read(id);
+  host.client.brings_bytes = false;
+  read(id);
+  EXPECT_EQ(checks()[Check::kStampsChanged], 1);
+}
+
+TEST_F(Whole, FailuresAreCountedByTheirKindAndOnlyAFailedWriteSpoilsAClaim) {
+  const ClaimId written = insert();
+  for (const Outcome outcome : {Outcome::kBusy, Outcome::kBusy, Outcome::kUnanswered}) {
+    host.client.fails_accesses = outcome;
+    EXPECT_FALSE(host.holdings.is_readable(insert(), 0));
+    read(written);
+  }
+  EXPECT_EQ(totals()[Total::kBusy], 4);
+  EXPECT_EQ(board.phase(0, 0).busy.count(), 4);
+  EXPECT_EQ(totals()[Total::kFailedAccesses], 2);
+  EXPECT_EQ(totals()[Total::kGoodBytes], 2 * kBlockBytes);
+  EXPECT_EQ(board.phase(0, 0).read.count(), 0);
+}
+
+TEST_F(Whole, TheTimeoutRunsFromWhenItWasDueAndOnlyInThePhases) {
+  board.run_state().start = now() - 1min;
+  const ClaimId id = host.holdings.claim({.blocks = 2, .stamped = true});
+  host.settle();
+  EXPECT_EQ(host.client.last_timeout, kDefaultTimeout);
+  host.holdings.read(id, now() - 200ms);
+  EXPECT_LE(host.client.last_timeout, 300ms);
+  host.client.answers().back().at += 301ms;
+  host.settle();
+  EXPECT_EQ(totals()[Total::kFailedAccesses], 1);
+  EXPECT_FALSE(host.holdings.is_readable(insert(-501ms), 0));
+  EXPECT_EQ(totals()[Total::kSkippedAccesses], 1);
+  EXPECT_EQ(totals()[Total::kGoodBytes], 0);
+}
+
+TEST_F(Whole, ReadsUnderWayAreBoundedAndTheirBuffersReused) {
+  const ClaimId id = insert();
+  for (int round = 0; round < 3; ++round) {
+    int sent = 0;
+    while (host.holdings.read(id, now())) ++sent;
+    EXPECT_EQ(sent, 4);
+    host.settle();
+  }
+  EXPECT_LT(board.seat(0).buffer_bytes, 9 * kBlockBytes);
+  EXPECT_EQ(checks()[Check::kStampsChanged], 0);
+}
+
+TEST_F(Whole, WritesBeyondTheBoundAreSkippedAndCounted) {
+  host.client.fails_accesses = Outcome::kUnanswered;
+  for (int round = 0; round < 300; ++round)
+    host.holdings.claim({.due = now() + 1min, .blocks = 2, .stamped = true});
+  host.holdings.settle();
+  // 256 of them make 1 GiB, and some are first read for zeros.
+  EXPECT_EQ(totals()[Total::kSkippedAccesses], 300 - 256 - host.client.reads_of.size());
+}
+
+TEST_F(Whole, AnInsertBringsItsReadsAndMostAreOfAFewClaims) {
+  Workload workload = whole();
+  workload.kinds[0].max_blocks = 1;
+  workload.kinds[0].reads = 100;
+  workload.phases[0].rate = 2;
+  Host reader(*this, 0, workload);
+  for (int held = 0; held < 30; ++held) reader.holdings.claim({.stamped = true});
+  reader.settle();
+  reader.client.reads_of.clear();
+  const Duration due = Arrivals(workload, reader.demand, 0).due();
+  for (int round = 0; round < 100; ++round) {
+    reader.load->offer(now() + 1min, due);
+    reader.settle();
+  }
+  EXPECT_EQ(board.phase(0, 0).read.count(), 100);
+  EXPECT_EQ(checks()[Check::kStampsRead], 100);
+  std::vector<int> reads;
+  for (const auto& [id, count] : reader.client.reads_of) reads.push_back(count);
+  std::ranges::sort(reads, std::greater());
+  ASSERT_GT(reads.size(), 10);
+  EXPECT_GT(reads[0] + reads[1] + reads[2] + reads[3], 70);
 }
 
 }  // namespace

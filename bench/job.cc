@@ -9,14 +9,14 @@ namespace tenure::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Kind, name, calls, space, min_blocks, max_blocks, contiguous, release,
                                    pinned, touch, touch_share, touches_all, read_back, when_refused,
-                                   answers_requests, median_blocks, p99_blocks)
+                                   answers_requests, median_blocks, p99_blocks, reads, light)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, seconds, rate, depth, fill, swing, burst, reshuffle,
                                    streaming_hosts, absent_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TraceRequest, at, ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, blocks, devices, hosts, workers_per_host, skew, refill,
-                                   kinds, phases, replays, requests)
+                                   light_hosts, light_rate, under_way, kinds, phases, replays, requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerJob, workload, worker, target, dir, address, board, ledger,
-                                   device_blocks, reserve)
+                                   device_blocks, reserve, encrypt, stripes, contents)
 
 void save_job(const std::filesystem::path& file, const WorkerJob& job) {
   std::ofstream out(file);

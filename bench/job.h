@@ -5,7 +5,7 @@
 
 namespace tenure::bench {
 
-enum class Target : uint8_t { kTenure, kValkey, kEcho, kNoop };
+enum class Target : uint8_t { kTenure, kValkey, kEcho, kNoop, kCopy, kSockets };
 
 inline constexpr BlockCount kAutoReserve = std::numeric_limits<BlockCount>::max();
 
@@ -14,11 +14,14 @@ struct WorkerJob {
   uint32_t worker = 0;
   Target target{};
   std::string dir;      // the cluster's folder
-  std::string address;  // of Valkey
+  std::string address;  // of Valkey, or of the bare sockets' server
   std::string board;    // Board::path()
   std::string ledger;   // HolderLedger::path()
   std::vector<BlockCount> device_blocks;
-  BlockCount reserve = 0;  // RunOptions::reserve
+  BlockCount reserve = 0;  // from RunOptions, as are the next two
+  bool encrypt = false;
+  unsigned stripes = 1;
+  std::string contents;  // Contents::path()
 
   // Its target grants every claim, and keeps no table.
   bool pretends() const { return target == Target::kEcho || target == Target::kNoop; }

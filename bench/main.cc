@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <fstream>
 
+#include "bench/bare/store.h"
 #include "bench/collector.h"
 #include "bench/fence_log.h"
 #include "bench/records.h"
@@ -19,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kBadUsage = 2;
-constexpr std::array kTargets{"tenure", "valkey", "echo", "noop"};  // by Target
+constexpr std::array kTargets{"tenure", "valkey", "echo", "noop", "copy", "sockets"};  // by Target
 
 struct Arguments {
   fs::path file;
@@ -42,6 +43,7 @@ struct Arguments {
   std::string wiped;
 
   std::optional<unsigned> serve_echo;
+  std::vector<std::string> serve_sockets;  // the address, and the bytes to keep
   fs::path worker;
   std::optional<int> janitor;
 };
@@ -63,6 +65,11 @@ void declare(CLI::App& app, Arguments& args) {
   app.add_option("--server-cores", args.options.server_cores,
                  "Cores that the target has to itself; 0 shares all")
       ->capture_default_str();
+  app.add_option("--light-cores", args.options.light_cores,
+                 "Cores that a workload's light hosts have to themselves")
+      ->capture_default_str();
+  app.add_option("--stripes", args.options.stripes, "Threads that share each transfer of copy or sockets")
+      ->check(CLI::Range(1, 64));
   auto* encrypt = app.add_flag("--encrypt", args.options.encrypt, "Encrypt TCP traffic, as between machines");
   app.add_option_function<std::string>(
          "--reserve",
@@ -113,6 +120,7 @@ void declare(CLI::App& app, Arguments& args) {
 
   app.option_defaults()->group("");  // the run's own processes
   app.add_option("--worker", args.worker);
+  app.add_option("--serve-sockets", args.serve_sockets)->expected(2);
   app.add_option("--janitor", args.janitor);
 }
 
@@ -163,10 +171,15 @@ int run_here(const Arguments& args, const Workload& workload) {
     throw std::invalid_argument("--reserve: the valkey target has no reserves");
   }
   if (target == Target::kValkey) check_fits_valkey(workload);
-  if (target == Target::kValkey && args.transport != "tcp") {
-    throw std::invalid_argument("the valkey target has only --transport tcp");
+  if ((target == Target::kValkey || target == Target::kSockets) && args.transport != "tcp") {
+    throw std::invalid_argument(fmt::format("the {} target has only --transport tcp", args.target));
   }
-  if (!args.map.empty() && (target == Target::kEcho || target == Target::kNoop)) {
+  if (args.options.stripes > 1 && target != Target::kCopy && target != Target::kSockets) {
+    throw std::invalid_argument("--stripes is for the targets copy and sockets");
+  }
+  const bool owns_blocks =
+      target == Target::kTenure || (target == Target::kValkey && workload.most_whole_blocks() == 0);
+  if (!args.map.empty() && !owns_blocks) {
     throw std::invalid_argument(fmt::format("--map: the {} target owns no blocks", args.target));
   }
   if (!args.search && std::ranges::any_of(workload.faults, [&](const Fault& fault) {
@@ -187,7 +200,9 @@ int run_here(const Arguments& args, const Workload& workload) {
 
 int run_part(const Arguments& args, const Workload& workload) {
   const Target target = args.options.target;
-  if (target == Target::kValkey) throw std::invalid_argument("the valkey target runs on one machine only");
+  if (target == Target::kValkey || target == Target::kCopy || target == Target::kSockets) {
+    throw std::invalid_argument(fmt::format("the {} target runs on one machine only", args.target));
+  }
   if (!workload.faults.empty()) {
     throw std::invalid_argument(
         "on separate machines the faults are yours to cause; remove the [[fault]] tables");
@@ -234,6 +249,7 @@ int dispatch(Arguments& args) {
     return run_janitor(*args.janitor, args.dir.empty() ? args.options.keep : args.dir, args.dir.empty()), 0;
   }
   if (args.serve_echo) return serve_echo(cluster::load_config(args.dir), *args.serve_echo), 0;
+  if (!args.serve_sockets.empty()) serve_sockets(args.serve_sockets[0], std::stoull(args.serve_sockets[1]));
   if (args.file.empty()) {
     throw std::invalid_argument("name a workload file, such as workloads/rack.toml; --help says more");
   }

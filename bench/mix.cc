@@ -12,6 +12,10 @@ namespace {
 
 constexpr size_t kFillDepth = 32;
 constexpr uint32_t kInsertsPerCheck = 8;
+constexpr size_t kHotClaims = 4;   // of each worker and kind
+constexpr double kHotShare = 0.8;  // of the reads
+// A read that was sent with less of its time left would fail through no fault of the target's.
+constexpr Duration kLongestReadWait = kGoodWithin / 2;
 constexpr double kNormalP99 = 2.3263;  // standard deviations
 
 class Mix : public Load {
@@ -29,7 +33,7 @@ class Mix : public Load {
     double most_claims = 0;
     for (size_t index = 0; index < workload_.kinds.size(); ++index) {
       const Kind& kind = workload_.kinds[index];
-      kinds_.push_back({.calls_through = all_calls_ += kind.calls});
+      kinds_.push_back({.calls_through = all_calls_ += workload_.uses(head_, kind) ? kind.calls : 0});
       const double middle = std::midpoint<double>(kind.min_blocks, kind.max_blocks);
       most_claims += targets_.highest(index) / (kind.median_blocks > 0 ? kind.median_blocks : middle);
     }
@@ -75,27 +79,31 @@ class Mix : public Load {
     const Phase& phase = workload_.phases[index];
     // If all workers woke as each phase began, the calls due then would measure that crowd.
     const auto acts_unasked = [&](const Phase& each) {
-      return each.rate == kClosedLoop || workload_.streams(each, head_);
+      return workload_.rate_of(each, head_) == kClosedLoop || workload_.streams(each, head_);
     };
     size_t next = index + 1;
     while (next < workload_.phases.size() && !acts_unasked(workload_.phases[next])) ++next;
     look_again_ = demand_.start_of(next);
     if (workload_.streams(phase, head_)) holdings_.stream();
-    if (phase.rate == kClosedLoop) keep_depth(start, time, phase.depth);
+    if (workload_.rate_of(phase, head_) == kClosedLoop) return keep_depth(start, time, phase.depth);
+    while (!reads_.empty() && read_next(reads_.front().due)) continue;
   }
 
-  void skip_to(Duration time) override { arrivals_.skip_to(time); }
+  void skip_to(Duration time) override {
+    arrivals_.skip_to(time);
+    reads_.clear();
+  }
   bool is_over() const override { return next_due() == Duration::max(); }
 
   void on_granted(ClaimId id, const Holdings::Wish& wish) override {
     if (retrying_ == id) retrying_.reset();
     std::deque<ClaimId>& claims = kinds_[wish.kind].claims;
-    if (!wish.pinned) claims.push_back(id);
+    (wish.pinned ? kinds_[wish.kind].pinned : claims).push_back(id);
     // An eviction cannot wait for a read, so other claims are checked, in the packets of the new ones'
     // writes.
     const Kind& kind = workload_.kinds[wish.kind];
     if (!running_ || !kind.replaces() || !kind.read_back || !wish.stamped || claims.empty()) return;
-    if (random_.below(kInsertsPerCheck) != 0) return;
+    if (kind.reads > 0 || random_.below(kInsertsPerCheck) != 0) return;
     const ClaimId other = claims[random_.below(claims.size())];
     if (holdings_.share_device(id, other)) holdings_.check_stamp(other);
   }
@@ -149,16 +157,29 @@ class Mix : public Load {
   }
 
   void on_lost(const std::function<bool(ClaimId)>& is_lost) override {
-    for (KindState& state : kinds_) std::erase_if(state.claims, is_lost);
+    for (KindState& state : kinds_) {
+      std::erase_if(state.claims, is_lost);
+      std::erase_if(state.pinned, is_lost);
+    }
   }
 
  private:
   struct KindState {
     double calls_through = 0;    // the weights of this kind and those before it
     std::deque<ClaimId> claims;  // those that may be released, oldest first
+    std::deque<ClaimId> pinned;
+    std::array<std::optional<ClaimId>, kHotClaims> hot;
     uint32_t burst_left = 0;
     bool claiming = false;
     bool filled = false;
+  };
+
+  // What is left of one insert's reads.
+  struct Reads {
+    Instant due;
+    size_t kind = 0;
+    uint32_t left = 0;
+    std::optional<ClaimId> next;  // kept while it waits for a buffer, or small claims would be favoured
   };
 
   double progress(size_t kind) const {
@@ -168,9 +189,49 @@ class Mix : public Load {
   // Skipped releases leave it short of its depth. A worker that has nothing to do must not spin.
   void keep_depth(Instant start, Duration time, size_t depth) {
     for (size_t tries = 2 * depth + 16; tries > 0 && holdings_.work_under_way() < depth; --tries) {
-      call(start, time, random_);
+      if (reads_.empty()) {
+        call(start, time, random_);
+      } else if (!read_next(start + time)) {
+        break;
+      }
     }
     if (holdings_.work_under_way() == 0) look_again_ = time + 1ms;
+  }
+
+  // Sends or skips one read. False if it must wait for a buffer.
+  bool read_next(Instant due) {
+    Reads& reads = reads_.front();
+    if (now() - due > kLongestReadWait) {
+      reads.next.reset();
+    } else if (!reads.next || !holdings_.is_readable(*reads.next, reads.kind)) {
+      reads.next = draw_read(reads.kind);
+    }
+    if (!reads.next) {
+      holdings_.skip_read(due);
+    } else if (!holdings_.read(*reads.next, due)) {
+      return false;
+    }
+    reads.next.reset();
+    if (--reads.left == 0) reads_.pop_front();
+    return true;
+  }
+
+  // A claim stays hot until it goes.
+  std::optional<ClaimId> draw_read(size_t kind) {
+    if (!random_.chance(kHotShare)) return draw_readable(kind);
+    std::optional<ClaimId>& hot = kinds_[kind].hot.at(random_.below(kHotClaims));
+    if (!hot || !holdings_.is_readable(*hot, kind)) hot = draw_readable(kind);
+    return hot;
+  }
+
+  std::optional<ClaimId> draw_readable(size_t kind) {
+    const KindState& state = kinds_[kind];
+    const size_t count = state.claims.size() + state.pinned.size();
+    for (size_t left = count, at = random_.below(count); left > 0; --left, at = (at + 1) % count) {
+      const ClaimId id = at < state.claims.size() ? state.claims[at] : state.pinned[at - state.claims.size()];
+      if (holdings_.is_readable(id, kind)) return id;
+    }
+    return std::nullopt;
   }
 
   void call(Instant start, Duration due, Random& random) {
@@ -186,10 +247,12 @@ class Mix : public Load {
     if (state.claiming) {
       // A target that is never full must still cost the generator its evictions.
       if (pretends_ && workload_.kinds[kind].replaces()) {
-        const double share = demand_.share(demand_.second_at(due).phase, worker_);
-        holdings_.evict_down_to(std::llround(share * static_cast<double>(workload_.blocks)), kind);
+        const double part = part_of_pool(workload_, demand_, demand_.second_at(due).phase, worker_);
+        holdings_.evict_down_to(std::llround(part), kind);
       }
       holdings_.claim(wish);
+      if (const uint32_t reads = workload_.kinds[kind].reads; reads > 0)
+        reads_.push_back({wish.due, kind, reads});
     } else if (state.claims.empty()) {
       state.burst_left = 0;
     } else {
@@ -251,6 +314,7 @@ class Mix : public Load {
   const Targets targets_;
   Random random_;  // for calls that no arrival brings
   std::vector<KindState> kinds_;
+  std::deque<Reads> reads_;  // oldest first
   double all_calls_ = 0;
   Duration look_again_{};
   bool running_ = false;                         // the phases have begun and not ended

@@ -10,10 +10,12 @@ class NoopClient : public TargetClient {
  public:
   void claim(ClaimId id, ClaimRequest /*request*/) override { grant_at_once(id); }
   void release(ClaimId id, BlockCount /*blocks*/) override { answer(id, false, Outcome::kDone); }
-  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView /*data*/) override {
+  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView /*data*/,
+             Duration /*timeout*/) override {
     answer(access, true, Outcome::kDone);
   }
-  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> /*into*/) override {
+  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> /*into*/,
+            Duration /*timeout*/) override {
     answer(access, true, Outcome::kDone);
   }
   void poll(Instant until) override {

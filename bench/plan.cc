@@ -1,6 +1,7 @@
 #include "bench/plan.h"
 
 #include <algorithm>
+#include <map>
 
 namespace tenure::bench {
 namespace {
@@ -20,6 +21,7 @@ bool holds_down(const Workload& workload, const Injection& injection, Party part
 double busyness(const Workload& workload, const Demand& demand, Duration time, Party party, uint32_t index) {
   if (party == Party::kManager || party == Party::kDevice) return 0;
   const uint32_t workers = party == Party::kWorker ? 1 : workload.workers_per_host;
+  if (workload.is_light(workload.head_of(index * workers))) return 0;
   double sum = 0;
   for (uint32_t worker = index * workers; worker < (index + 1) * workers; ++worker) {
     sum += workload.replays ? static_cast<double>(workload.requests[worker].size())
@@ -47,6 +49,7 @@ std::vector<Injection> plan_faults(const Workload& workload, const Demand& deman
   Random random(workload.seed, Stream::kFaults);
   std::vector<Injection> plan;
   std::vector<Injection> standing;
+  std::map<const Fault*, uint32_t> next_in_turn;
   for (const auto& occasion : occasions(workload, demand.end())) {
     const Duration time = occasion.first;
     const Fault& fault = *occasion.second;
@@ -59,13 +62,18 @@ std::vector<Injection> plan_faults(const Workload& workload, const Demand& deman
       };
       if (std::ranges::none_of(standing, holds)) open.push_back(index);
     }
-    random.shuffle(open);
+    if (fault.in_turn) {
+      std::ranges::rotate(open, std::ranges::lower_bound(open, next_in_turn[&fault]));
+    } else {
+      random.shuffle(open);
+    }
     if (fault.busiest) {
       std::ranges::stable_sort(open, std::greater(), [&](uint32_t index) {
         return busyness(workload, demand, time, fault.target, index);
       });
     }
     open.resize(std::min<size_t>(open.size(), fault.count));
+    if (!open.empty()) next_in_turn[&fault] = open.back() + 1;
 
     const Duration until =
         std::min(time + std::max<Duration>(from_seconds(fault.seconds), 1ns), demand.end());

@@ -34,6 +34,12 @@ TEST(Plan, RepeatsDrawAnewAndTheSeedFixesThem) {
   EXPECT_NE(injections, plan({fault}, 2));
 }
 
+TEST(Plan, ARollingFaultTakesEachTargetInTurn) {
+  const std::vector<Injection> injections = plan({{.count = 3, .seconds = 1, .every = 2, .in_turn = true}});
+  ASSERT_EQ(injections.size(), 15);
+  for (size_t turn = 0; turn < injections.size(); ++turn) EXPECT_EQ(injections[turn].index, turn % 8);
+}
+
 TEST(Plan, DrawsOnlyAmongThoseThatAreUp) {
   const std::vector<Injection> injections =
       plan({{.at = 1, .count = 6, .seconds = 5}, {.at = 2, .count = 6, .seconds = 1}});

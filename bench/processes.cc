@@ -34,10 +34,9 @@ uint64_t private_bytes_of(pid_t pid) {
 
 }  // namespace
 
-Processes::Processes(std::filesystem::path folder, unsigned server_cores)
-    : folder_(std::move(folder)), cores_(divide_cores(server_cores)) {
-  if (cores_)
-    checked(sched_setaffinity(0, sizeof cores_->others, &cores_->others), "cannot leave the servers' cores");
+Processes::Processes(std::filesystem::path folder, const Workload& workload, const Cores& cores)
+    : folder_(std::move(folder)), workload_(workload), cores_(cores) {
+  checked(sched_setaffinity(0, sizeof cores_.others, &cores_.others), "cannot leave the servers' cores");
 }
 
 void Processes::enlist(ProcessName member, std::vector<std::string> argv) {
@@ -48,9 +47,9 @@ void Processes::enlist(ProcessName member, std::vector<std::string> argv) {
 // Outside our process group, which the kernel hangs up on if it is orphaned while a member is paused.
 void Processes::start(ProcessName member) {
   Process& process = processes_.at(member);
-  const cpu_set_t* cores = cores_ && member.party == Party::kDevice ? &cores_->servers : nullptr;
   process.child.emplace(
-      process.argv, cluster::ChildOptions{.output = output_of(member), .own_group = true, .cores = cores});
+      process.argv,
+      cluster::ChildOptions{.output = output_of(member), .own_group = true, .cores = &cores_of(member)});
 }
 
 void Processes::signal(ProcessName member, int number) {
@@ -106,6 +105,14 @@ Usage Processes::private_bytes() const {
 
 void Processes::kill_all() {
   for (const auto& [member, process] : processes_) signal(member, SIGKILL);
+}
+
+const cpu_set_t& Processes::cores_of(ProcessName member) const {
+  if (member.party == Party::kDevice) return cores_.servers;
+  if (member.party == Party::kManager) return cores_.others;
+  const Head head =
+      member.party == Party::kWorker ? workload_.head_of(member.index) : static_cast<Head>(member.index);
+  return workload_.is_light(head) ? cores_.light_hosts : cores_.others;
 }
 
 std::filesystem::path Processes::output_of(ProcessName member) const {

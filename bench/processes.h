@@ -22,9 +22,8 @@ using Usage = Counts<User>;
 
 class Processes {
  public:
-  // Their output goes to files in `folder`. Devices get `server_cores` to themselves, and this thread leaves
-  // those too.
-  Processes(std::filesystem::path folder, unsigned server_cores);
+  // Their output goes to files in `folder`. This thread moves to the cores that are not set aside.
+  Processes(std::filesystem::path folder, const Workload& workload, const Cores& cores);
   ~Processes() { kill_all(); }
 
   void enlist(ProcessName member, std::vector<std::string> argv);  // and starts it
@@ -49,9 +48,11 @@ class Processes {
   };
 
   std::filesystem::path output_of(ProcessName member) const;
+  const cpu_set_t& cores_of(ProcessName member) const;
 
   const std::filesystem::path folder_;
-  const std::optional<Cores> cores_;
+  const Workload& workload_;
+  const Cores cores_;
   std::map<ProcessName, Process> processes_;
   Usage cpu_of_dead_;
 };

@@ -22,7 +22,7 @@ Recorder::Recorder(const WorkerJob& job, const Demand& demand, const Board& boar
       head_(job.workload.head_of(job.worker)) {}
 
 // A claim that waited for a silent device counts, since it could have gone to another.
-bool Recorder::claim(const TimedCall& call, const TargetAnswer& answer) {
+bool Recorder::claim(const TimedCall& call, const TargetAnswer& answer, bool at_share) {
   const std::optional<Second> second = admit(call, answer, met_outage(call, answer, std::nullopt));
   if (!second) return false;
   PhaseTally& phase = board_.phase(job_.worker, second->phase);
@@ -38,7 +38,8 @@ bool Recorder::claim(const TimedCall& call, const TargetAnswer& answer) {
   }
   if (answer.outcome == Outcome::kRefused) {
     ++counts[Claims::kRefused];
-    const bool room = had_room(call);
+    counts[Claims::kRefusedAtShare] += at_share ? 1 : 0;
+    const bool room = !at_share && had_room(call);
     counts[Claims::kRefusedWithRoom] += room ? 1 : 0;
     if (!room || !scattered) {
       phase.refusal.add(answer.at - call.due);
@@ -58,7 +59,36 @@ void Recorder::release(const TimedCall& call, const TargetAnswer& answer, std::o
 
 void Recorder::written(const TimedCall& call, Instant time) {
   const Second second = demand_.second_at(call.due - run_state_.start.load());
-  board_.phase(job_.worker, second.phase).written.add(time - call.due + call.earlier);
+  const Duration latency = time - call.due + call.earlier;
+  board_.phase(job_.worker, second.phase).written.add(latency);
+  board_.kind(job_.worker, second.phase, call.kind).written.add(latency);
+}
+
+void Recorder::access(const TimedAccess& access, const TargetAnswer& answer) {
+  const Duration latency = answer.at - access.due;
+  const bool done = answer.outcome == Outcome::kDone;
+  const bool good = done && (access.whole_bytes == 0 || latency <= kGoodWithin);
+  if (good) {
+    Counts<Total>& when_answered = totals_at(answer.at);
+    when_answered[Total::kGoodBytes] += access.whole_bytes;
+    ++when_answered[Total::kGoodAccesses];
+  }
+  if (good && !access.reads) return;
+  PhaseTally* const when_due = tally_of_access(access.due);
+  if (when_due == nullptr) return;
+  if (done && access.reads) when_due->read.add(latency);
+  if (answer.outcome == Outcome::kBusy) when_due->busy.add(latency);
+  if (!good) ++when_due->counts[answer.outcome == Outcome::kBusy ? Total::kBusy : Total::kFailedAccesses];
+}
+
+void Recorder::skipped(Instant due) {
+  if (PhaseTally* const tally = tally_of_access(due)) ++tally->counts[Total::kSkippedAccesses];
+}
+
+PhaseTally* Recorder::tally_of_access(Instant due) const {
+  const Instant start = run_state_.start;
+  if (due < start || due < rejoined_at_ || upset_at() > rejoined_at_) return nullptr;
+  return &board_.phase(job_.worker, demand_.second_at(due - start).phase);
 }
 
 void Recorder::streamed(Instant time, uint64_t bytes) { totals_at(time)[Total::kStreamedBytes] += bytes; }
@@ -96,7 +126,7 @@ std::optional<Second> Recorder::admit(const TimedCall& call, const TargetAnswer&
 
 // A worker has rejoined once the pool answers a call that it sent after the fault let go.
 bool Recorder::is_astray(const TimedCall& call, const TargetAnswer& answer) {
-  const Instant upset = std::max(seat_.clear_at.load(), fenced_at_);
+  const Instant upset = upset_at();
   if (upset > rejoined_at_) {
     const bool answered = answer.outcome == Outcome::kDone || answer.outcome == Outcome::kRefused;
     if (answered && call.sent > upset) rejoined_at_ = answer.at;

@@ -36,10 +36,11 @@ void from_json(const json& in, Histogram& histogram) {
 
 // Earlier releases wrote fewer figures.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PhaseTally, counts, claim_from_send, release, refusal,
-                                                written)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindTally, counts, claim)
+                                                written, read, busy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KindTally, counts, claim, written)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PhaseResult, tally, kinds, worst_host_p99_us, held_at_end,
-                                                cpu_nanoseconds, held_by_host, reserved_block_seconds)
+                                                cpu_nanoseconds, held_by_host, reserved_block_seconds,
+                                                good_bytes_by_host, worst_host_missed_share)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, phases, seconds, held, worst_host_p99_us, checks,
                                                 reserve, most_reserved, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Life::Name, worker, incarnation, head, slot, device)
@@ -115,9 +116,10 @@ void add_figures(Results& sum, Results part, bool apart) {
       counts[Total::kApart] +=
           std::exchange(counts[Total::kOps], 0) + std::exchange(counts[Total::kUnanswered], 0);
       counts[Total::kBlocks] = counts[Total::kScatteredGrants] = counts[Total::kGrantsAtOnce] = 0;
+      counts[Total::kBusy] = counts[Total::kFailedAccesses] = counts[Total::kSkippedAccesses] = 0;
       phase.tally = {counts};
       std::ranges::fill(phase.kinds, KindTally());
-      phase.worst_host_p99_us = 0;
+      phase.worst_host_p99_us = phase.worst_host_missed_share = 0;
     }
     sum.phases[index] += phase;
   }

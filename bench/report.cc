@@ -47,6 +47,14 @@ Json kinds_of(const Workload& workload, const PhaseResult& phase, bool room_judg
   return kinds;
 }
 
+Json written_by_kind(const Workload& workload, const PhaseResult& phase) {
+  Json kinds;
+  for (size_t index = 0; index < phase.kinds.size(); ++index) {
+    kinds[workload.kinds[index].name] = percentiles(phase.kinds[index].written);
+  }
+  return kinds;
+}
+
 // The deepest fall of what workers held, from the start of the first of these seconds to the end of any.
 double lost_share(const Results& results, uint32_t first, uint32_t end) {
   if (results.held.size() <= end) return 0;
@@ -91,6 +99,18 @@ Json figures(const Workload& workload, const Results& results, const PhaseResult
           {"packets_per_op", per_op(Total::kPackets)},
           {"written_us", percentiles(phase.tally.written)},
           {"kinds", kinds_of(workload, phase, results.room_judged)},
+          {"good_bytes_per_s", per_second(Total::kGoodBytes)},
+          {"read_us", percentiles(phase.tally.read)},
+          {"busy", counts[Total::kBusy]},
+          {"failed_accesses", counts[Total::kFailedAccesses]},
+          {"skipped_accesses", counts[Total::kSkippedAccesses]},
+          {"busy_us", percentiles(phase.tally.busy)},
+          {"written_us_by_kind", written_by_kind(workload, phase)},
+          {"good_bytes_by_host", phase.good_bytes_by_host},
+          {"worst_host_missed_share", phase.worst_host_missed_share},
+          {"cpu_seconds_per_gb",
+           rounded(ratio(cpu - phase.cpu_nanoseconds[User::kBench], counts[Total::kGoodBytes]))},
+          {"refused_at_share", answers[Claims::kRefusedAtShare]},
           {"evictions_per_s", per_second(Total::kEvictions)},
           {"lost_share", lost_share(results, first, end)},
           {"device_cores", rounded(ratio(phase.cpu_nanoseconds.values[0], 1'000'000'000) / length)},
@@ -144,6 +164,7 @@ Json samples_of(const Results& results) {
   for (const Sample& sample : results.samples) {
     samples.push_back({{"seconds", std::round(sample.seconds)},
                        {"private_mib", by_user(sample.private_bytes, 1 << 20)},
+                       {"read_buffers_mib", rounded(ratio(sample.buffer_bytes, 1 << 20))},
                        {"pool_mib", rounded(ratio(sample.pool_bytes, 1 << 20))},
                        {"disk_mib", rounded(ratio(sample.disk_bytes, 1 << 20))}});
   }

@@ -18,6 +18,8 @@ PhaseResult& PhaseResult::operator+=(const PhaseResult& other) {
   cpu_nanoseconds += other.cpu_nanoseconds;
   add_each(held_by_host, other.held_by_host);
   reserved_block_seconds += other.reserved_block_seconds;
+  add_each(good_bytes_by_host, other.good_bytes_by_host);
+  worst_host_missed_share = std::max(worst_host_missed_share, other.worst_host_missed_share);
   return *this;
 }
 

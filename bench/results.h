@@ -18,6 +18,8 @@ struct PhaseResult {
   Usage cpu_nanoseconds;
   std::vector<BlockCount> held_by_host;  // at the end
   double reserved_block_seconds = 0;
+  std::vector<uint64_t> good_bytes_by_host;
+  double worst_host_missed_share = 0;
 
   PhaseResult& operator+=(const PhaseResult& other);
 };
@@ -43,8 +45,9 @@ struct AuditResult {
 struct Sample {
   double seconds = 0;
   Usage private_bytes;
-  uint64_t pool_bytes = 0;  // the devices' memory
-  uint64_t disk_bytes = 0;  // their logs
+  uint64_t pool_bytes = 0;    // the devices' memory
+  uint64_t disk_bytes = 0;    // their logs
+  uint64_t buffer_bytes = 0;  // WorkerState::buffer_bytes, of all
 };
 
 struct Results {

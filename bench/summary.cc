@@ -43,6 +43,18 @@ std::string insert_row(const std::string& name, const Json& phase) {
                      fmt::format("{:.0f}", number(phase["evictions_per_s"])));
 }
 
+std::string bytes_row(const std::string& name, const Json& phase) {
+  return fmt::format(kRow, name, fmt::format("{:.2f}", number(phase["good_bytes_per_s"]) / 1e9),
+                     fmt::format("{:.2f}", number(phase["cpu_seconds_per_gb"])),
+                     duration(phase["read_us"]["p99"]), duration(phase["busy_us"]["p99"]),
+                     phase["busy"].dump(), phase["failed_accesses"].dump(), phase["skipped_accesses"].dump());
+}
+
+bool tells_of_accesses(const Json& total) {
+  return std::ranges::any_of(std::array{"good_bytes_per_s", "busy", "failed_accesses", "skipped_accesses"},
+                             [&](const char* key) { return number(total[key]) > 0; });
+}
+
 std::string rows(const Json& report, std::string (*row)(const std::string&, const Json&)) {
   std::string text;
   for (const auto& [name, phase] : report["phases"].items()) text += row(name, phase);
@@ -59,6 +71,10 @@ std::string calls(const Json& total) {
       text += fmt::format(" ({} with room)", kind["refused_with_room"].dump());
     }
     text += fmt::format("; p99 {}\n", duration(kind["claim_us"]["p99"]));
+  }
+  if (number(total["refused_at_share"]) > 0) {
+    text += fmt::format("refused at a share, with every claim being read or written: {}\n",
+                        total["refused_at_share"].dump());
   }
   text += fmt::format("calls: {} unanswered, {} counted apart; claim p50 from send {}\n",
                       total["unanswered"].dump(), total["calls_apart"].dump(),
@@ -130,6 +146,7 @@ std::string resources(const Json& samples) {
                                    {"managers", "/private_mib/managers"},
                                    {"agents", "/private_mib/agents"},
                                    {"workers", "/private_mib/workers"},
+                                   {"their read buffers", "/read_buffers_mib"},
                                    {"pool", "/pool_mib"},
                                    {"disk", "/disk_mib"}}) {
     std::array<double, 2> peaks{};
@@ -155,6 +172,11 @@ std::string summarize(const Json& report) {
   text += fmt::format(kRow, "phase", "at once", "reserved", "written p50", "written p99", "lost",
                       "packets/op", "evictions/s") +
           rows(report, insert_row);
+  if (tells_of_accesses(report["total"])) {
+    text += fmt::format(kRow, "phase", "good GB/s", "CPU s/GB", "read p99", "busy p99", "busy", "failed",
+                        "skipped") +
+            rows(report, bytes_row);
+  }
   if (report.contains("reserves")) {
     text += fmt::format(
         "These are takes from reserves, with releases in the background. The reserves held {} of the pool on "

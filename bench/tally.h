@@ -31,10 +31,15 @@ enum class Total : uint8_t {
   kScatteredGrants,
   kGrantsAtOnce,
   kEvictions,
+  kGoodBytes,  // by when they were answered, like the next
+  kGoodAccesses,
+  kBusy,  // by when they were due, like the next two
+  kFailedAccesses,
+  kSkippedAccesses,
   kEnd
 };
 
-enum class Claims : uint8_t { kAsked, kGranted, kRefused, kRefusedWithRoom, kEnd };
+enum class Claims : uint8_t { kAsked, kGranted, kRefused, kRefusedWithRoom, kRefusedAtShare, kEnd };
 
 // What a worker's own reads and writes showed.
 enum class Check : uint8_t {
@@ -53,6 +58,8 @@ struct PhaseTally {
   Histogram release;
   Histogram refusal;
   Histogram written;
+  Histogram read;
+  Histogram busy;
 
   PhaseTally& operator+=(const PhaseTally& other) {
     counts += other.counts;
@@ -60,6 +67,8 @@ struct PhaseTally {
     release += other.release;
     refusal += other.refusal;
     written += other.written;
+    read += other.read;
+    busy += other.busy;
     return *this;
   }
 };
@@ -67,10 +76,12 @@ struct PhaseTally {
 struct KindTally {
   Counts<Claims> counts;
   Histogram claim;
+  Histogram written;
 
   KindTally& operator+=(const KindTally& other) {
     counts += other.counts;
     claim += other.claim;
+    written += other.written;
     return *this;
   }
 };

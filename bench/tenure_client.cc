@@ -26,7 +26,7 @@ Outcome outcome_of(const Result<T>& result) {
     case Failure::kNotOwner:
       return Outcome::kLost;
     case Failure::kUnavailable:
-      return Outcome::kUnanswered;
+      return Unavailable(result.error()).reason() == "busy" ? Outcome::kBusy : Outcome::kUnanswered;
     default:
       return Outcome::kRefused;
   }
@@ -77,12 +77,13 @@ class TenureClient : public TargetClient {
 
   void drop(ClaimId id) override { claims_[id] = {}; }
 
-  void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) override {
-    claims_[id].write_async(offset, data, on_access(access));
+  void write(ClaimId id, AccessId access, uint64_t offset, ByteView data, Duration timeout) override {
+    claims_[id].write_async(offset, data, on_access(access), timeout);
   }
 
-  void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into) override {
-    claims_[id].read_async(offset, into, on_access(access));
+  void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into,
+            Duration timeout) override {
+    claims_[id].read_async(offset, into, on_access(access), timeout);
   }
 
   // A call that fails at once may have been answered before the poll.
@@ -97,6 +98,7 @@ class TenureClient : public TargetClient {
 
   bool is_late(ClaimId id) const override { return claims_[id].late(); }
   bool keeps_data() const override { return true; }
+  bool clears_new_claims() const override { return true; }
   Slot slot() const override { return static_cast<Slot>(worker_.slot()); }
   std::vector<uint64_t> incarnations() const override { return worker_.incarnations(); }
   Counters counters() const override { return worker_.counters(); }

@@ -1,4 +1,4 @@
-// Whatever the workers call: a cluster, the echo server, Valkey, or nothing.
+// Whatever the workers call: a cluster, the echo server, Valkey, bare sockets, or nothing.
 #pragma once
 
 #include "bench/board.h"
@@ -15,7 +15,9 @@ struct RunOptions {
   cluster::Transport transport = cluster::Transport::kTcp;
   unsigned threads = 0;  // of the server; 0: its default
   unsigned server_cores = default_server_cores();
+  unsigned light_cores = default_light_cores();  // if the workload has light hosts
   bool encrypt = false;
+  unsigned stripes = 1;    // of copies and sockets
   BlockCount reserve = 0;  // the most that each worker's reserve holds, or kAutoReserve; 0 is none
   std::filesystem::path keep;
 };
@@ -57,6 +59,7 @@ class Testbed {
 std::unique_ptr<Testbed> start_tenure(const RunContext& context);
 std::unique_ptr<Testbed> start_valkey(const RunContext& context);
 std::unique_ptr<Testbed> start_echo(const RunContext& context);
+std::unique_ptr<Testbed> start_sockets(const RunContext& context);
 
 // Throws std::invalid_argument if the peer cannot do what the workload asks.
 void check_fits_valkey(const Workload& workload);

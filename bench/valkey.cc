@@ -1,5 +1,5 @@
 // The peer: Valkey, with the pool kept by two small functions. A worker's set of tokens is the only record,
-// and a token is generation * blocks + block.
+// and a token is generation * blocks + block. A workload that writes whole claims uses it for values instead.
 #include <fmt/format.h>
 #include <hiredis/hiredis.h>
 #include <poll.h>
@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "bench/bare/store.h"
 #include "bench/client.h"
 #include "bench/testbed.h"
 #include "core/config/address.h"
@@ -89,10 +90,12 @@ class ValkeyClient : public TargetClient {
   }
 
   // It keeps no data, so stamps cost it nothing.
-  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView /*data*/) override {
+  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView /*data*/,
+             Duration /*timeout*/) override {
     answer(access, true, Outcome::kDone);
   }
-  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> /*into*/) override {
+  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> /*into*/,
+            Duration /*timeout*/) override {
     answer(access, true, Outcome::kDone);
   }
 
@@ -147,15 +150,14 @@ class ValkeyTestbed : public Testbed {
  public:
   explicit ValkeyTestbed(const RunContext& context) : workload_(context.workload), address_(picker_->pick()) {
     // 8 was its best on 32 cores. Its threads spin, so on a small machine it is better off with few.
-    const unsigned threads = context.options.threads != 0
-                                 ? context.options.threads
-                                 : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
-    context.processes.enlist(
-        {Party::kDevice, 0},
-        {"valkey-server", "--bind", "127.0.0.1", "--port",
-         std::to_string(cluster::parse_address(address_).port), "--dir", context.folder, "--save", "",
-         "--appendonly", "no", "--io-threads", std::to_string(threads), "--latency-tracking", "no",
-         "--busy-reply-threshold", "600000", "--maxclients", std::to_string(workload_.workers() + 8)});
+    unsigned threads = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+    const bool keeps_values = workload_.most_whole_blocks() > 0;
+    if (keeps_values && context.options.server_cores != 0) threads = context.options.server_cores;
+    if (context.options.threads != 0) threads = context.options.threads;
+    std::vector<std::string> argv = valkey_command(address_, threads, keeps_values);
+    argv.insert(argv.end(), {"--dir", context.folder, "--busy-reply-threshold", "600000", "--maxclients",
+                             std::to_string(workload_.workers() + 8)});
+    context.processes.enlist({Party::kDevice, 0}, argv);
   }
 
   bool ready() override {
@@ -191,7 +193,7 @@ class ValkeyTestbed : public Testbed {
 }  // namespace
 
 std::unique_ptr<TargetClient> connect_valkey(const WorkerJob& job) {
-  return std::make_unique<ValkeyClient>(job);
+  return job.workload.most_whole_blocks() > 0 ? connect_store(job) : std::make_unique<ValkeyClient>(job);
 }
 std::unique_ptr<Testbed> start_valkey(const RunContext& context) {
   return std::make_unique<ValkeyTestbed>(context);
@@ -199,6 +201,7 @@ std::unique_ptr<Testbed> start_valkey(const RunContext& context) {
 
 void check_fits_valkey(const Workload& workload) {
   for (const Kind& kind : workload.kinds) {
+    if (workload.most_whole_blocks() > 0) break;
     if (kind.replaces()) throw std::invalid_argument("the valkey target cannot \"replace\"; write \"evict\"");
     if (kind.max_blocks > 1) {
       throw std::invalid_argument(

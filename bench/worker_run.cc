@@ -16,7 +16,8 @@ constexpr Duration kCountEvery = 1ms;
 
 // Nothing if the run ends first. A worker may come back before its agent does, or while its host is banned.
 std::unique_ptr<TargetClient> join(const WorkerJob& job, const RunState& run_state) {
-  constexpr std::array kConnectors{connect_tenure, connect_valkey, connect_echo, connect_noop};
+  constexpr std::array kConnectors{connect_tenure, connect_valkey, connect_echo,
+                                   connect_noop,   connect_store,  connect_store};
   while (!run_state.quit) {
     try {
       return kConnectors.at(raw(job.target))(job);
@@ -96,7 +97,7 @@ void WorkerRun::drive(Instant start) {
 // A release may wait for two accesses and then for itself, each until its timeout, but by then it is late.
 void WorkerRun::drain() {
   const Instant limit = now() + kDefaultTimeout + 1s;
-  while (holdings_.calls_under_way() > 0 && !run_state_.quit) {
+  while (holdings_.work_under_way() > 0 && !run_state_.quit) {
     if (now() > limit) return holdings_.give_up();
     wait(limit);
     holdings_.settle();

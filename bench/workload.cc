@@ -21,7 +21,9 @@ constexpr double kLongest = 7 * 24 * 3600;  // seconds, of a whole run
 constexpr size_t kMostKinds = 64;
 constexpr size_t kMostPhases = 256;
 constexpr double kMostStrikes = 100000;
-constexpr uint32_t kMostTouchedBlocks = 1024;  // each needs a buffer while it is written
+constexpr uint32_t kMostTouchedBlocks = 1024;  // each needs a buffer while it is read
+constexpr uint32_t kMostReads = 10000;
+constexpr uint64_t kMostUnderWay = uint64_t{64} << 30;
 
 // In the order of their enumerations.
 constexpr std::array<std::string_view, 3> kVictims{"oldest", "newest", "random"};
@@ -70,11 +72,19 @@ void read_pool(const Toml& pool, Workload& workload) {
 }
 
 void read_hosts(const Toml& hosts, Workload& workload) {
-  hosts.only({"count", "workers", "skew", "refill"});
+  hosts.only({"count", "workers", "skew", "refill", "light", "light_rate", "under_way"});
   workload.hosts = hosts["count"].integer(1, kMaxHeads);
   workload.workers_per_host = hosts["workers"].integer(1, kMaxSlots, 1);
   workload.skew = hosts["skew"].number(0, 16, 0);
   workload.refill = hosts["refill"].boolean(false);
+  workload.light_hosts = hosts["light"].integer(0, workload.hosts - 1, 0);
+  if (workload.light_hosts > 0) {
+    workload.light_rate = hosts["light_rate"].number(0, 1e9);
+  } else if (hosts["light_rate"]) {
+    hosts["light_rate"].fail("needs some hosts to be light, such as light = 2");
+  }
+  workload.under_way = hosts["under_way"].size(workload.under_way);
+  if (workload.under_way > kMostUnderWay) hosts["under_way"].fail("may be 64GiB at most");
 }
 
 void read_sizes(const Toml& table, Kind& kind) {
@@ -90,8 +100,13 @@ void read_sizes(const Toml& table, Kind& kind) {
 
 Kind read_kind(const Toml& table, const Workload& workload) {
   table.only({"name", "calls", "space", "blocks", "contiguous", "release", "pinned", "touch", "touch_share",
-              "read_back", "when_refused", "answers_requests", "median_blocks", "p99_blocks"});
-  const bool touches_all = table["touch"].is_text() && absl::EqualsIgnoreCase(table["touch"].text(), "all");
+              "read_back", "when_refused", "answers_requests", "median_blocks", "p99_blocks", "reads",
+              "light"});
+  const auto reads = static_cast<uint32_t>(table["reads"].integer(0, kMostReads, 0));
+  const bool touches_all =
+      table["touch"] ? table["touch"].is_text() && absl::EqualsIgnoreCase(table["touch"].text(), "all")
+                     : reads > 0;
+  if (reads > 0 && !touches_all) table["reads"].fail("reads whole claims, so it needs touch = \"all\"");
   const uint64_t touch = touches_all ? kBlockBytes : table["touch"].size(64);
   if (touch > kBlockBytes) table["touch"].fail("must fit in one block, which is 2 MiB; or write \"all\"");
   Kind kind{.name = new_name(table["name"], workload.kinds),
@@ -104,7 +119,11 @@ Kind read_kind(const Toml& table, const Workload& workload) {
             .touches_all = touches_all,
             .read_back = table["read_back"].boolean(true),
             .when_refused = pick<WhenRefused>(table["when_refused"], kWhenRefused, "give-up"),
-            .answers_requests = table["answers_requests"].boolean(false)};
+            .answers_requests = table["answers_requests"].boolean(false),
+            .reads = reads,
+            .light = table["light"].boolean(false)};
+  if (kind.light && workload.light_hosts == 0)
+    table["light"].fail("needs light hosts, such as light = 2 in [hosts]");
   read_sizes(table, kind);
   if (touches_all && kind.max_blocks > kMostTouchedBlocks) {
     table["touch"].fail(fmt::format("\"all\" is for claims of up to {} blocks", kMostTouchedBlocks));
@@ -126,7 +145,8 @@ Phase read_phase(const Toml& table, const Workload& workload) {
       .burst = static_cast<uint32_t>(table["burst"].integer(1, 1 << 30, 1)),
       .reshuffle = table["reshuffle"].boolean(false),
       .streaming_hosts = static_cast<uint32_t>(table["streaming_hosts"].integer(0, workload.hosts - 1, 0)),
-      .absent_hosts = static_cast<uint32_t>(table["absent_hosts"].integer(0, workload.hosts - 1, 0))};
+      .absent_hosts = static_cast<uint32_t>(
+          table["absent_hosts"].integer(0, workload.hosts - workload.light_hosts - 1, 0))};
   if (table["rate"].is_text()) {
     table["rate"].choice({"max"});
   } else {
@@ -142,6 +162,12 @@ void read_mix(const Toml& file, Workload& workload) {
   for (const auto& [key, weight] : {std::pair{"calls", &Kind::calls}, {"space", &Kind::space}}) {
     if (std::ranges::max(workload.kinds, {}, weight).*weight == 0) {
       file["claim"].items()[0][key].fail("must be above 0 for some kind");
+    }
+  }
+  for (const bool light : {false, workload.light_hosts > 0}) {
+    if (std::ranges::none_of(workload.kinds,
+                             [&](const Kind& kind) { return kind.light == light && kind.calls > 0; })) {
+      file["hosts"]["light"].fail("needs calls of a kind with light = true, and of one without");
     }
   }
   for (const Toml& table : some_tables(file["phase"], kMostPhases)) {
@@ -177,12 +203,14 @@ void read_trace(const Toml& file, const std::filesystem::path& folder, Workload&
 
 Fault read_fault(const Toml& table, const Workload& workload) {
   table.only({"at", "action", "target", "count", "pick", "seconds", "every"});
+  const std::string choice = table["pick"].choice({"random", "busiest", "next"}, "random");
   Fault fault{.at = table["at"].number(0, kLongest),
               .action = pick<Action>(table["action"], kActions),
               .target = pick<Party>(table["target"], kParties),
-              .busiest = table["pick"].choice({"random", "busiest"}, "random") == "busiest",
+              .busiest = choice == "busiest",
               .seconds = table["seconds"].number(0, kLongest),
-              .every = table["every"].number(0, kLongest, 0)};
+              .every = table["every"].number(0, kLongest, 0),
+              .in_turn = choice == "next"};
   fault.count = table["count"].integer(1, workload.count_of(fault.target), 1);
   if (fault.at > workload.seconds()) {
     table["at"].fail(fmt::format("the phases end after {} s, so it would never strike", workload.seconds()));
@@ -209,6 +237,12 @@ double Workload::seconds() const {
   double sum = 0;
   for (const Phase& phase : phases) sum += phase.seconds;
   return sum;
+}
+
+BlockCount Workload::most_whole_blocks() const {
+  BlockCount most = 0;
+  for (const Kind& kind : kinds) most = std::max<BlockCount>(most, kind.touches_all ? kind.max_blocks : 0);
+  return most;
 }
 
 Workload load_workload(const std::filesystem::path& file) {

@@ -33,11 +33,16 @@ struct Kind {
   bool answers_requests = false;
   double median_blocks = 0;  // not 0: sizes are log-normal, and cut to the least and the most
   double p99_blocks = 0;
+  uint32_t reads = 0;  // of whole claims, for each insert
+  bool light = false;  // only light hosts claim it, and they claim no other
 
   bool replaces() const { return when_refused == WhenRefused::kReplace; }
 };
 
 inline constexpr double kClosedLoop = -1;
+
+// A whole insert or read is good if it ends so soon after it was due. That is its timeout too.
+inline constexpr Duration kGoodWithin = 500ms;
 
 struct Phase {
   std::string name;
@@ -63,6 +68,7 @@ struct Fault {
   bool busiest = false;
   double seconds = 0;
   double every = 0;
+  bool in_turn = false;  // each repeat takes the next targets by number
 };
 
 struct TraceRequest {
@@ -81,7 +87,10 @@ struct Workload {
   uint32_t hosts = 1;
   uint32_t workers_per_host = 1;
   double skew = 0;
-  bool refill = false;  // a worker that restarts claims up to its targets as fast as it can
+  bool refill = false;       // a worker that restarts claims up to its targets as fast as it can
+  uint32_t light_hosts = 0;  // the first heads
+  double light_rate = 0;     // of them all, in every phase
+  uint64_t under_way = uint64_t{8} << 30;  // bytes, of all workers' whole reads, and of their writes
   std::vector<Kind> kinds;
   std::vector<Phase> phases;
   std::vector<Fault> faults;
@@ -94,6 +103,11 @@ struct Workload {
   Slot slot_of(uint32_t worker) const { return static_cast<Slot>(worker % workers_per_host); }
   uint32_t count_of(Party party) const;
   double seconds() const;
+  BlockCount most_whole_blocks() const;  // in one claim that is written whole
+  bool is_light(Head head) const { return raw(head) < light_hosts; }
+  bool uses(Head head, const Kind& kind) const { return kind.light == is_light(head); }
+  // Of all the hosts that are light, or of all the others.
+  double rate_of(const Phase& phase, Head head) const { return is_light(head) ? light_rate : phase.rate; }
   bool streams(const Phase& phase, Head head) const { return raw(head) + phase.streaming_hosts >= hosts; }
 };
 

@@ -81,6 +81,11 @@ TEST_F(WorkloadFile, EveryKey) {
               testing::FieldsAre(1, Action::kCut, Party::kWorker, 100, true, 0.5, 3));
 }
 
+TEST_F(WorkloadFile, AKindWithReadsIsWrittenWhole) {
+  const Kind kind = load(kRack + kClaim + "reads = 10\n" + kPhase).kinds.at(0);
+  EXPECT_THAT(std::tie(kind.reads, kind.touches_all, kind.touch_share), testing::FieldsAre(10, true, 1));
+}
+
 TEST_F(WorkloadFile, AsAnEditorOnWindowsSavesIt) {
   std::string text = "\xef\xbb\xbf";
   for (const char c : kLeast) text += c == '\n' ? std::string("\r\n") : std::string(1, c);
@@ -101,6 +106,12 @@ TEST_F(WorkloadFile, MistakesNameTheirLine) {
       {kRack + "[[claim]]\nname = \"a\"\nblocks = [1, 65537]\n" + kPhase, 7, "blocks"},
       {kRack + kClaim + "touch = \"3MiB\"\n" + kPhase, 8, "one block"},
       {kRack + kClaim + "median_blocks = 900\np99_blocks = 999\n" + kPhase, 8, "median_blocks"},
+      {kRack + kClaim + "reads = 1\ntouch = '64B'\n" + kPhase, 8, "\"all\""},
+      {kRack + kClaim + "reads = -1\n" + kPhase, 8, "reads"},
+      {kRack + kClaim + "light = true\n" + kPhase, 8, "light hosts"},
+      {kRack + "light = 1\nlight_rate = 5\n" + kClaim + kPhase, 5, "light = true"},
+      {kRack + "light_rate = 5\n" + kClaim + kPhase, 5, "to be light"},
+      {kRack + "under_way = '1TiB'\n" + kClaim + kPhase, 5, "64GiB"},
       {kRack + kClaim + "calls = 0\n" + kPhase, 8, "above 0"},
       {kRack + kClaim + "[[phase]]\nname = \"p\"\nseconds = 2\nrate = \"fast\"\nfill = 1\n", 11, "max"},
       {kRack + "workers = 33\n" + kClaim + kPhase, 5, "32"},

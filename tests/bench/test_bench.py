@@ -191,6 +191,64 @@ def test_other_targets_take_the_same_calls(bench, workload, arguments):
     assert total["unanswered"] == 0
 
 
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "--encrypt --reserve=auto",
+        "--transport=shm",
+        "--target=copy --stripes=2",
+        "--target=sockets",
+        "--target=sockets --encrypt --stripes=3",
+        "--target=valkey",
+    ],
+)
+def test_whole_values_are_read_and_checked_through_overload(bench, workload, arguments):
+    text = (QUICK / "bytes.toml").read_text()
+    if "valkey" in arguments:
+        if not shutil.which("valkey-server"):
+            pytest.skip("valkey-server is not on PATH; `scripts/setup bench` installs it")
+        text = text.partition("[[fault]]")[0]
+    report = bench(workload(text), *arguments.split())
+    total = report["total"]
+    assert sum(total["good_bytes_by_host"]) == pytest.approx(total["good_bytes_per_s"] * total["seconds"])
+    assert [moved > 0 for moved in total["good_bytes_by_host"]] == [False, True, True]
+    assert total["read_us"]["max"] > 0 < total["cpu_seconds_per_gb"]
+    assert total["written_us_by_kind"]["small"]["max"] > 0
+    assert total["kinds"]["small"]["asked"] < 1000
+    assert report["checks"]["stamps_read"] > 0
+
+
+@pytest.mark.parametrize("target", ["tenure", "echo"])
+def test_each_whole_insert_and_read_is_good_or_else_counted(bench, workload, target):
+    text = mix('reads = 2\nwhen_refused = "replace"', "rate = 20\nfill = 3", "rate = 0\nfill = 3")
+    text = text.replace("4GiB", "512MiB").replace("[1, 4]", "5").replace("workers = 2", "workers = 1")
+    pause = '[[fault]]\nat = 0.1\naction = "pause"\ntarget = "device"\nseconds = 1\n'
+    total = bench(workload(text.replace("count = 2", "count = 1") + pause), "--target", target)["total"]
+    good = sum(total["good_bytes_by_host"]) / (10 << 20)
+    missed = total["busy"] + total["failed_accesses"] + total["skipped_accesses"]
+    inserts = total["kinds"]["kv"]["asked"] + total["calls_apart"]
+    assert 2 * inserts + total["kinds"]["kv"]["granted"] <= good + missed <= 3 * inserts
+    assert missed > 0 if target == "tenure" else inserts > 0
+
+
+def test_light_hosts_have_cores_of_their_own(launch, workload):
+    if len(os.sched_getaffinity(0)) < 2:
+        pytest.skip("it needs two cores")
+    text = (QUICK / "bytes.toml").read_text().partition("[[phase]]")[0]
+    phase = '[[phase]]\nname = "idle"\nseconds = 600\nrate = 0\nfill = 0\n'
+    process = launch(workload(text + phase), "--target=noop", "--server-cores=0", "--light-cores=1")
+    wait_until(lambda: len(workers(process)) == 3, timeout=120)
+    light, heavy, other = map(os.sched_getaffinity, workers(process))
+    assert len(light) == 1
+    assert heavy == other == os.sched_getaffinity(0) - light
+
+
+def test_eight_workers_a_host_keep_a_pool_full_through_restarts(bench):
+    report = bench(QUICK / "eight.toml", "--reserve", "auto")
+    assert report["phases"]["steady"]["evictions_per_s"] > 0
+    assert report["phases"]["faults"]["calls_apart"] > 0
+
+
 def test_the_same_seed_offers_the_same_calls(bench, workload):
     # Claims alone, since which releases are skipped depends on timing.
     phase = '[[phase]]\nname = "fill-{0}"\nseconds = 0.5\nrate = 2000\nfill = {0}\n'
