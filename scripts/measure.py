@@ -32,6 +32,11 @@ WAYS = {
     "echo": ["echo"],
     "echo-take": ["echo", "--replace", "--reserve", "auto"],
     "valkey": ["valkey"],
+    "rings": ["tenure", "--replace", "--reserve", "auto", "--transport", "shm"],
+    "encrypted": ["tenure", "--replace", "--reserve", "auto", "--encrypt"],
+    "copy": ["copy", "--server-cores", "0"],
+    "sockets": ["sockets"],
+    "sockets-encrypted": ["sockets", "--encrypt"],
 }
 SHARES = {
     "cas_failed": "cas_failed_share",
@@ -40,6 +45,7 @@ SHARES = {
     "stock": "stock_share",
     "lost": "lost_share",
 }
+MISSES = ["busy", "failed_accesses", "skipped_accesses", "refused_at_share"]
 
 
 def load(name: str) -> Table:
@@ -137,6 +143,17 @@ def figures(phase: Table) -> dict[str, float]:
         line |= {"written_p99": phase["written_us"]["p99"], "packets": phase["packets_per_op"]}
     if phase["streamed_bytes_per_s"]:
         line["gb_per_s"] = phase["streamed_bytes_per_s"] / 1e9
+    if any(phase.get(field) for field in ["good_bytes_per_s", *MISSES]):
+        line |= {field: phase[field] for field in MISSES} | {
+            "good_gb_per_s": phase["good_bytes_per_s"] / 1e9,
+            "cpu_s_per_gb": phase["cpu_seconds_per_gb"],
+            "read_p99": phase["read_us"]["p99"],
+            "busy_p99": phase["busy_us"]["p99"],
+            "worst_host_missed_pct": 100 * phase["worst_host_missed_share"],
+        }
+    if len(kinds) > 1:
+        line |= {f"{name}_p99": kind["claim_us"]["p99"] for name, kind in kinds.items()}
+        line |= {f"{name}_written_p99": us["p99"] for name, us in phase.get("written_us_by_kind", {}).items()}
     return line
 
 
@@ -148,8 +165,26 @@ def show(name: str, line: dict[str, float]) -> None:
     )
 
 
+def fit(workload: Table, way: str, args: argparse.Namespace) -> float:
+    """Runs the first phase alone, and scales the others' rates so that the second's is what that reached."""
+    first, *others = workload["phase"]
+    if first["rate"] != "max" or not others or others[0]["rate"] in ("max", 0):
+        sys.exit('--fit needs a first phase with rate = "max", and a second with a rate above 0')
+    total = run(workload | {"phase": [first], "fault": []}, way, args)["total"]
+    heavy = [kind["name"] for kind in workload["claim"] if not kind.get("light")]
+    reached: float = sum(total["kinds"][name]["granted"] for name in heavy) / total["seconds"]
+    scale = reached / others[0]["rate"]
+    for phase in others:
+        if phase["rate"] != "max":
+            phase["rate"] *= scale
+    return reached
+
+
 def measure(name: str, way: str, args: argparse.Namespace) -> None:
-    report = run(shaped(name, args), way, args)
+    workload = shaped(name, args)
+    if args.fit:
+        show(f"{name}-fit/{way}", {"inserts_per_s": fit(workload, way, args)})
+    report = run(workload, way, args)
     for phase_name, phase in report["phases"].items():
         show(f"{name}-{phase_name}/{way}", figures(phase))
     if fences := report["fences"]:
@@ -183,6 +218,7 @@ def main() -> None:
     parser.add_argument("--rates", type=numbers, help="run the first phase at each, in thousands: 20,200")
     parser.add_argument("--seconds", type=numbers, help="run only the first phases, for so long: 1,2,2.5")
     parser.add_argument("--longest", type=float, help="cut each phase to so many seconds")
+    parser.add_argument("--fit", action="store_true", help="scale the rates to what the first phase reaches")
     parser.add_argument("--without", action="append", default=[], metavar="KEY", help="for an earlier build")
     parser.add_argument("--medians", action="store_true", help="sum up the lines on standard input")
     args = parser.parse_args()

@@ -6,3 +6,8 @@ target_compile_definitions(control_speed PRIVATE TENURE_PROGRAM="$<TARGET_FILE:t
 add_dependencies(control_speed tenure_cli)
 tenure_test_program(library_speed library.cc tenure_library)
 tenure_test_program(take_speed take.cc tenure_library)
+
+# For python/bench/data_speed.py.
+tenure_test_program(value_mover value_mover.cc tenure)
+tenure_test_program(bare_mover bare_mover.cc tenure_bench)
+tenure_test_program(delay_line delay_line.cc tenure_bench)

@@ -1,0 +1,54 @@
+// One way to move values, as python/bench/data_speed.py drives it. That script owns the memory, fills its
+// first half with values, and checks that they come back in the second. It sends a line for each step:
+//
+//   prepare SIZE COUNT   answered with the pid of a process that works for this one, or 0
+//   write, read          answered with the seconds that they took
+#pragma once
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <iostream>
+#include <span>
+
+namespace tenure::speed {
+
+class Mover {
+ public:
+  virtual ~Mover() = default;
+
+  virtual void prepare(size_t /*size*/, size_t /*count*/) {}
+  virtual uint64_t helper_pid() { return 0; }
+  virtual void write(size_t index, std::span<std::byte> value) = 0;
+  virtual void read(size_t index, std::span<std::byte> value) = 0;
+
+  // Until its input ends.
+  void obey(int memory_file) {
+    const size_t length = lseek(memory_file, 0, SEEK_END);
+    void* const start =
+        mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, memory_file, 0);
+    if (start == MAP_FAILED) throw std::runtime_error("cannot map the values");
+    const std::span memory(static_cast<std::byte*>(start), length);
+    size_t size = 0;
+    size_t count = 0;
+    for (std::string step; std::cin >> step;) {
+      if (step == "prepare") {
+        std::cin >> size >> count;
+        prepare(size, count);
+        std::cout << helper_pid() << std::endl;
+        continue;
+      }
+      const bool writes = step == "write";
+      const auto began = std::chrono::steady_clock::now();
+      for (size_t index = 0; index < count; ++index) {
+        writes ? write(index, memory.subspan(index * size, size))
+               : read(index, memory.subspan(length / 2 + index * size, size));
+      }
+      std::cout << std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count()
+                << std::endl;
+    }
+  }
+};
+
+}  // namespace tenure::speed
