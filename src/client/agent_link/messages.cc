@@ -77,6 +77,7 @@ Json encode_grant(const Grant& grant) {
                                              {"obstacle", ticket.obstacle},
                                              {"cause", ticket.cause},
                                              {"removed", ticket.removed}});
+    if (ticket.unbacked) device["unbacked"] = *ticket.unbacked;
     if (!ticket.trouble.empty()) device["trouble"] = ticket.trouble;
     if (!ticket.credential) continue;
     const Identity& identity = ticket.credential->identity;
@@ -103,6 +104,7 @@ Grant decode_grant(const Json& fields) {
                   .obstacle = device.at("obstacle"),
                   .cause = device.at("cause"),
                   .removed = device.at("removed")};
+    if (device.contains("unbacked")) ticket.unbacked = device.at("unbacked").get<BlockCount>();
     ticket.trouble = device.value("trouble", "");
     ticket.endpoint.range = {ticket.first_block, ticket.blocks};
     if (device.contains("credential")) {

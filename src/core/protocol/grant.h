@@ -22,6 +22,7 @@ struct Ticket {
   FenceCause cause = FenceCause::kNone;  // of the last fence that the agent knows of
   bool removed = false;                  // the device has left the pool, and its claims with it
   std::string trouble;                   // with kBroken: the agent's link_trouble()
+  std::optional<BlockCount> unbacked{};  // see Capacity; none until the agent has read it
   bool operator==(const Ticket&) const = default;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kGraceLook = 1s;
-constexpr Duration kRemovalLook = 4s;
+constexpr Duration kHeaderLook = 4s;
 
 bool ends_incarnation(Status status) {
   return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey ||
@@ -38,7 +38,7 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
   });
   duties_.push_back(sweep_up(context, layout_, bulk_, record).in_background());
   duties_.push_back(offers_.run(context.options.head).in_background());
-  duties_.push_back(look_for_removals().in_background());
+  duties_.push_back(read_header().in_background());
   if (resumed) duties_.push_back(look_for_late_grace().in_background());
 }
 
@@ -102,11 +102,17 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 }
 
 // No manager watches a device that has been removed, so neither a ban nor a fence would reach it.
-Task<> IncarnationKeeper::look_for_removals() {
+Task<> IncarnationKeeper::read_header() {
+  const std::array<Range, 2> ranges{
+      {{layout_.header.start, sizeof(ControlHeader)}, {layout_.capacity.start, sizeof(Capacity)}}};
   for (;;) {
-    const Reply reply = co_await bulk_.load(layout_.header.start, sizeof(ControlHeader));
-    if (reply.ok()) context_.note_removals(read_as<ControlHeader>(reply.payload));
-    co_await sleep(context_.runtime, context_.until_tick(kRemovalLook));
+    const Reply reply = co_await bulk_.load(ranges);
+    if (reply.ok()) {
+      context_.note_removals(read_as<ControlHeader>(reply.payload));
+      const auto capacity = read_as<Capacity>(ByteView(reply.payload).subspan(sizeof(ControlHeader)));
+      if (std::exchange(unbacked_, capacity.unbacked) != capacity.unbacked) context_.grants_due.notify();
+    }
+    co_await sleep(context_.runtime, context_.until_tick(kHeaderLook));
   }
 }
 

@@ -24,6 +24,7 @@ class IncarnationKeeper {
   bool is_heard() const { return context_.runtime.now() - heard_ < 3s; }
 
   const Identity& identity() const { return beats_.identity(); }
+  std::optional<BlockCount> unbacked() const { return unbacked_; }
   Slots& slots() { return slots_; }
 
  private:
@@ -32,7 +33,7 @@ class IncarnationKeeper {
   void yield();
   void beat_patiently();
   Task<> beat_meanwhile();
-  Task<> look_for_removals();
+  Task<> read_header();
   Task<> look_for_late_grace();
   Task<> ask_for_grace();
   Future<Reply> store_grace(DeviceTime until);
@@ -43,6 +44,7 @@ class IncarnationKeeper {
   uint64_t beat_;
   Instant heard_ = context_.runtime.now();
   bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
+  std::optional<BlockCount> unbacked_;
   std::optional<Reply> last_word_;
   Signal rung_;    // a fence rings too, and the next beat finds it
   Channel beats_;  // nothing else, so that nothing delays them
