@@ -1,6 +1,7 @@
 // The one sweep: CAS to free from the words of whatever is fenced. Anyone live may run it, twice, at once.
 // The guard judges each CAS, so a sweeper that is wrong or late can waste time but never take a live block.
-// The device lists those words, and gives each sweeper the next of them, so more sweepers add no reads.
+// The device finds those words, and each step that a sweeper asks for frees the next of them. So a sweep
+// needs little of the link, and more sweepers add no reads.
 #pragma once
 
 #include <bitset>
@@ -12,7 +13,7 @@ namespace tenure::control {
 struct Swept {
   Status status = Status::kOk;  // kOk: the device's own count says that nothing is left
   BlockCount freed = 0;         // by this sweeper
-  uint64_t loads = 0;           // of the device's list
+  uint64_t loads = 0;           // of the device's list: one in each step
 };
 
 // Whether there are blocks to free or a sweep mark to raise.

@@ -81,7 +81,8 @@ class DeviceSite {
   }
 
   void add_traffic(Metrics& metrics, const server::ServerCounters& counters) const {
-    for (Op op = Op::kLoad; op <= Op::kRing; op = op + 1) {
+    for (Op op = Op::kLoad; op <= kLastOp; op = op + 1) {
+      if (!is_request(op)) continue;
       metrics.counter({"device_requests_total", "Requests served. A batch of CASes is one."},
                       labels({{"op", std::string(name_of(op))}}), counters.requests[raw(op)]);
     }
