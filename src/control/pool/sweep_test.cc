@@ -3,13 +3,19 @@
 #include <gtest/gtest.h>
 
 #include "control/pool/testing.h"
+#include "core/protocol/lease.h"
 
 namespace tenure::control {
 namespace {
 
-class SweepTest : public testing::Test {
+// The parameter is whether the device takes the steps itself, as one of 0.4.0 does not.
+class SweepTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr uint32_t kSegments = 2000;
+
+  SweepTest() {
+    pool.features = GetParam() ? kOwnFeatures.with(Feature::kSweep) : kOwnFeatures.without(Feature::kSweep);
+  }
 
   Channel channel_of(const device::Client& client) {
     return {pool, pool.sites[0].endpoint, {client.identity()}};
@@ -35,8 +41,9 @@ class SweepTest : public testing::Test {
   device::Rig& rig = pool.add((kSegments - 1) * kSegmentBlocks + 7);
   Channel manager = channel_of(rig.manager);
 };
+INSTANTIATE_TEST_SUITE_P(, SweepTest, testing::Bool(), testing::PrintToStringParamName());
 
-TEST_F(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
+TEST_P(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 600), Status::kOk);
   ASSERT_EQ(rig.claim(rig.worker(0), rig.layout.blocks - 7, 7), Status::kOk);
   ASSERT_EQ(rig.claim(rig.worker(0), 600, 3), Status::kOk);
@@ -54,7 +61,7 @@ TEST_F(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   EXPECT_EQ(rig.header().rejections, 0);
 }
 
-TEST_F(SweepTest, MoreSweepersLoadNoMore) {
+TEST_P(SweepTest, MoreSweepersLoadNoMore) {
   std::vector<uint64_t> loaded;
   for (const unsigned sweepers : {1, 2, 4}) {
     claim_in_every_segment(rig.worker(10 + sweepers), sweepers);
@@ -79,7 +86,7 @@ TEST_F(SweepTest, MoreSweepersLoadNoMore) {
   }
 }
 
-TEST_F(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
+TEST_P(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
   pool.round_trip = 40ms;
   std::vector<Duration> took;
   for (const bool together : {true, false}) {
@@ -103,7 +110,7 @@ TEST_F(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
   EXPECT_LT(took[1], took[0] + 20 * pool.round_trip);
 }
 
-TEST_F(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
+TEST_P(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
   claim_in_every_segment(rig.worker(100), 0);
   std::deque<Channel> agents;
   for (unsigned head = 0; head < 64; ++head) {
@@ -123,7 +130,7 @@ TEST_F(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
   EXPECT_LT(pool.bytes_loaded, rig.layout.blocks * sizeof(Word) / 2);
 }
 
-TEST_F(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
+TEST_P(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
   claim_in_every_segment(rig.worker(1), 1);
   const device::Client worker = rig.worker(3);
   claim_in_every_segment(worker, 0);
@@ -135,18 +142,18 @@ TEST_F(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
   EXPECT_LT(pool.bytes_loaded, rig.layout.blocks * sizeof(Word) / 50);
 }
 
-TEST_F(SweepTest, AWorkerCannotTakeAPartOfTheList) {
+TEST_P(SweepTest, AWorkerCannotTakeAPartOfTheList) {
   Channel worker = channel_of(rig.worker(0));
   EXPECT_EQ(pool.run(load_list(worker)).status, Status::kDenied);
 }
 
-TEST_F(SweepTest, AMarkRaisedTooEarlyHidesNothing) {
+TEST_P(SweepTest, AMarkRaisedTooEarlyHidesNothing) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 5), Status::kOk);
   ASSERT_EQ(rig.attach(0).swap(rig.layout.heads.at(0) + offsetof(HeadRecord, swept), 0, 1), Status::kOk);
   EXPECT_EQ(pool.run(sweep(manager)).freed, 5);
 }
 
-TEST_F(SweepTest, ABrokenPassRaisesNoMark) {
+TEST_P(SweepTest, ABrokenPassRaisesNoMark) {
   const device::Client worker = rig.worker(0);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
@@ -160,7 +167,7 @@ TEST_F(SweepTest, ABrokenPassRaisesNoMark) {
   EXPECT_EQ(taken(), 0);
 }
 
-TEST_F(SweepTest, SweepsOnlyTheNamedSlots) {
+TEST_P(SweepTest, SweepsOnlyTheNamedSlots) {
   const device::Client agent = rig.attach(0);
   const device::Client dead = rig.join(agent, 31);
   ASSERT_EQ(rig.claim(rig.join(agent, 0), 0, 2), Status::kOk);
@@ -170,6 +177,39 @@ TEST_F(SweepTest, SweepsOnlyTheNamedSlots) {
   EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31)).freed, 4);
   EXPECT_EQ(taken(), 2);
   EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31)).loads, 0);
+}
+
+TEST_P(SweepTest, ALeaseCostsOneRoundOfTheTableAndIsWaitedOut) {
+  const device::Client worker = rig.worker(0);
+  ASSERT_EQ(rig.claim(worker, 0, 4000), Status::kOk);
+  worker.read<HeadRecord>(rig.layout.heads.at(0));
+  rig.fence(worker);
+  const Swept early = pool.run(sweep(manager));
+  EXPECT_EQ(early.status, Status::kUnswept);
+  EXPECT_EQ(early.loads, 2);
+  EXPECT_EQ(taken(), 4000);
+  pool.pass(kSweepWaitsFor);
+  EXPECT_EQ(pool.run(sweep(manager)).freed, 4000);
+}
+
+class BusyLinkTest : public SweepTest {};
+INSTANTIATE_TEST_SUITE_P(, BusyLinkTest, testing::Values(true), testing::PrintToStringParamName());
+
+// One connection's part of 1 Gbit/s, among 350 that write.
+TEST_P(BusyLinkTest, AMillionBlocksAreFreeInTwoSeconds) {
+  pool.round_trip = 40ms;
+  pool.per_byte = 2800ns;
+  const device::Client worker = rig.worker(0);
+  for (uint32_t first = 0; first < 1'000'000; first += 4000) {
+    ASSERT_EQ(rig.claim(worker, first, 4000), Status::kOk);
+    rig.drain();
+  }
+  rig.fence(worker);
+  const Instant fenced = pool.now();
+  EXPECT_EQ(pool.run(sweep(manager)).status, Status::kOk);
+  EXPECT_EQ(taken(), 0);
+  EXPECT_LT(pool.now() - fenced, 2s);
+  EXPECT_LT(pool.bytes_loaded, 64 << 10);
 }
 
 }  // namespace
