@@ -10,6 +10,7 @@ constexpr Duration kRedialTime = 2s;
 // The steps of fences, sweeps, offers and commands are rare among requests, so they are ambushed most.
 uint64_t commonness(const Connection& connection, const Message& request) {
   if (request.op == Op::kFence) return 1;
+  if (request.op == Op::kSweep) return 2;
   if (request.op != Op::kCas) return request.op == Op::kLoad || request.op == Op::kStore ? 64 : 4;
   if (connection.credential.identity.role != Role::kWorker) return 2;
   if (is_chain(request.payload)) return 2;

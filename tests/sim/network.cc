@@ -23,6 +23,7 @@ class ClientEnd final : public Link {
     message.payload.insert(message.payload.end(), second.begin(), second.end());
     network_.send(*connection_, Way::kUp, std::move(message));
   }
+  Features features() const override { return connection_->hail.features; }
   uint64_t progress() const override { return connection_->progress; }
 
  private:
@@ -53,7 +54,7 @@ std::unique_ptr<Link> Network::dial(Process& process, const Endpoint& endpoint, 
   connection->server = servers_.at(std::stoul(endpoint.address));
   connection->route = &route(process.machine, connection->server->index);
   connection->credential = credential;
-  connection->hail = {observer.greeting(), connection->server->clock()};
+  connection->hail = {observer.greeting(), connection->server->clock(), connection->server->features()};
   if (const auto cloned = cloned_.find(process.pid); cloned != cloned_.end()) {
     Greeting& own = connection->hail.greeting;
     for (const auto& [identity, greeting] : cloned->second) {

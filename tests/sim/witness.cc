@@ -117,6 +117,21 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
   }
 }
 
+void Witness::swept(const Caller& caller, std::span<const log::Record> logged, BlockCount freed) {
+  const Identity& who = caller.identity;
+  scheduler_.count("blocks swept at the device", freed);
+  for (const log::Record& record : logged) {
+    if (record.op != Op::kCas || record.result != Status::kOk || record.role != who.role ||
+        record.head != who.head)
+      continue;
+    const Block first = Block{} + layout_.table.index_of(Address{record.address});
+    for (Block block = first; block < first + record.length; block = block + 1)
+      change(caller, block, word(block), word(block).freed(), false);
+    freed -= record.length;
+  }
+  if (freed != 0) scheduler_.fail("promise 1: the log does not have what {} swept", describe(who));
+}
+
 void Witness::note_policy(Head head) {
   const auto banned =
       static_cast<uint32_t>(value_at(layout_.policy.at(raw(head)) + offsetof(PolicyRecord, banned)));

@@ -1,4 +1,4 @@
-// Follows one device from its requests and replies alone, and judges each against the promises.
+// Follows one device from its requests and replies, and judges each against the promises.
 // It shares no logic with the device, the library or the audit.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include "alibis.h"
 #include "core/protocol/layout.h"
 #include "core/protocol/offer_body.h"
+#include "device/log/record.h"
 
 namespace tenure::sim {
 
@@ -35,6 +36,8 @@ class Witness {
 
   void new_memory(DeviceIndex index, DeviceId id);
   void observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply);
+  // A step of a sweep names no words, so they come from its log. Server::audit compares the table with that.
+  void swept(const Caller& caller, std::span<const log::Record> logged, BlockCount freed);
 
   // The device has turned this party away as a twin, which fences its incarnation.
   void fenced_at_the_gate(const Identity& who, FenceCause cause) { fence(who.head, who.incarnation, cause); }
