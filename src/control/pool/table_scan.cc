@@ -38,15 +38,21 @@ Task<Status> scan_chunk(Channel& channel, const Layout& layout, std::span<const 
 
 }  // namespace
 
-Task<Status> scan_table(Channel& channel, const Layout& layout, StretchVisitor visit) {
+Task<Loaded<Segment>> segments_in_use(Channel& channel, const Layout& layout) {
   const Loaded<Occupancy> occupancy = co_await read_region(channel, layout.occupancy, layout.segments());
-  std::vector<Segment> in_use;
+  Loaded<Segment> in_use{occupancy.status};
   for (uint32_t index = 0; index < occupancy.records.size(); ++index) {
-    if (occupancy.records[index] != 0) in_use.push_back(Segment{index});
+    if (occupancy.records[index] != 0) in_use.records.push_back(Segment{index});
   }
-  Status status = occupancy.status;
+  co_return in_use;
+}
+
+Task<Status> scan_table(Channel& channel, const Layout& layout, StretchVisitor visit) {
+  const Loaded<Segment> route = co_await segments_in_use(channel, layout);
+  const std::span in_use(route.records);
+  Status status = route.status;
   for (size_t first = 0; status == Status::kOk && first < in_use.size(); first += kChunkSegments) {
-    const auto chunk = std::span(in_use).subspan(first, std::min(kChunkSegments, in_use.size() - first));
+    const auto chunk = in_use.subspan(first, std::min(kChunkSegments, in_use.size() - first));
     status = co_await scan_chunk(channel, layout, chunk, visit);
   }
   co_return status;

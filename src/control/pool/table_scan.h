@@ -18,6 +18,9 @@ struct TableStretch {
 // It is never called once the task that took it is destroyed.
 using StretchVisitor = std::function<void(const TableStretch&)>;
 
+// The segments that the device does not count as empty, in order.
+Task<Loaded<Segment>> segments_in_use(Channel& channel, const Layout& layout);
+
 // Visits every segment in use, in order. It is not one snapshot.
 Task<Status> scan_table(Channel& channel, const Layout& layout, StretchVisitor visit);
 
