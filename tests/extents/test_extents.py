@@ -447,14 +447,14 @@ def test_released_blocks_stay_off_the_list_when_their_generations_wrap(configure
     assert fabric.add(1, "weights", 8, id="once").ranges == added.ranges
 
 
-def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):
-    fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
+def test_an_extent_that_is_put_back_is_blank_whatever_its_worker_stored_meanwhile(cluster):
+    fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
     dice = random.Random(1)
 
     def scribble(address, over):
         while not over.is_set():
             with contextlib.suppress(tenure.NotOwner):
-                stray.store(address, b"stray")
+                receiver.store(address, b"stray")
 
     with concurrent.futures.ThreadPoolExecutor(1) as thread:
         for _ in range(100):

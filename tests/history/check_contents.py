@@ -4,7 +4,6 @@ from collections import defaultdict, namedtuple
 
 import cells
 from check_offers import sources
-from check_ownership import lasting_holds
 from history import NEVER
 from promises import promise, verdict
 
@@ -34,25 +33,19 @@ def writes_by_cell(claim):
     return found
 
 
-def owned_since(case, claim, block):
-    """No later than its host got the block. A reserve may have had it ever since its last known claim."""
-    if claim.grant.op != "take":
-        return claim.grant.earliest
-    earlier = (hold.until for hold in case.derive(lasting_holds)[block] if hold.until < claim.grant.earliest)
-    return max(earlier, default=-NEVER)
-
-
-def raw_store_fits(case, stores, value, claim, giver, cell, read):
-    """Any worker of the holder's host may store to a block, so its word may show in the scratch cell."""
+def raw_store_fits(stores, value, claim, giver, cell, read):
+    """A claim's own worker may store to it by address, so that word may show in the scratch cell."""
     store = stores.get(value)
-    owner = store and next((each for each in (claim, giver) if each and each.head == store.head), None)
     return bool(
-        owner
+        store
+        and any(
+            each and each.process is store.process and store.latest >= each.grant.earliest
+            for each in (claim, giver)
+        )
         and cell % cells.PER_BLOCK == cells.SCRATCH
         and store.block == claim.layout[cell // cells.PER_BLOCK]
         and store.error != "NotOwner"
         and store.earliest < read.latest
-        and not (store.ok and store.latest < owned_since(case, giver or claim, store.block))
     )
 
 
@@ -76,7 +69,7 @@ def readings(case):
                     kind = "fresh"
                 allowed |= {0} if older else set()
                 right = all(
-                    w in allowed or raw_store_fits(case, stores, w, claim, giver, cell, read) for w in words
+                    w in allowed or raw_store_fits(stores, w, claim, giver, cell, read) for w in words
                 )
                 if (
                     not right

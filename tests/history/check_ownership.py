@@ -61,22 +61,26 @@ def one_owner(case):
             longest.append(max([hold, *longest[-1:]], key=lambda other: other.until))
 
 
+def may_reach(call, claim):
+    return claim.head == call.head if call.op == "load" else claim.process is call.process
+
+
 @promise
 def others_rejected(case):
-    """1. A raw access to a block that another host holds is rejected."""
+    """1. A raw access to a block that another host holds is rejected, and so is a store to a sibling's."""
     for call in case.history.calls("load", "store"):
         claim = holder(case, call.block, call.earliest, call.latest)
-        if claim and claim.head != call.head and call.error != "Unavailable":
-            yield verdict(not call.ok, "a host reached another's block", call, *claim.story())
+        if claim and not may_reach(call, claim) and call.error != "Unavailable":
+            yield verdict(not call.ok, "a raw access reached another's block", call, *claim.story())
 
 
 @promise
 def own_host_allowed(case):
-    """A raw access to a block that the caller's host holds is allowed."""
+    """A raw load of a block that the caller's host holds is allowed, and so is a store to its own claim."""
     for call in case.history.calls("load", "store"):
         claim = holder(case, call.block, call.earliest, call.latest)
-        if claim and claim.head == call.head and call.error in (None, "NotOwner"):
-            yield verdict(call.ok, "a host was kept from its own block", call, *claim.story())
+        if claim and may_reach(call, claim) and call.error in (None, "NotOwner"):
+            yield verdict(call.ok, "a caller was kept from its own block", call, *claim.story())
 
 
 def judge_rejections(case, before_a_loss):

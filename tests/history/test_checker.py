@@ -53,6 +53,20 @@ def locked_out(s, bad):
     s.a.release(claim)
 
 
+@story("others-rejected")
+def store_to_a_sibling(s, bad):
+    claim = s.a.claim(1)
+    s.process("sibling", "worker", 0).call("store", block=1, stamp=7, **failing("NotOwner", not bad))
+    s.a.release(claim)
+
+
+@story("own-host-allowed")
+def store_to_its_own_claim(s, bad):
+    claim = s.a.claim(1)
+    s.a.call("store", block=1, stamp=7, **failing("NotOwner", bad))
+    s.a.release(claim)
+
+
 @story("rejections-logged")
 def two_rejections(s, bad):
     s.a.load(1, error="NotOwner")
@@ -1525,11 +1539,16 @@ def released_block_goes_straight_to_the_reserve(s, bad):
 @story("takes-are-blank")
 def raw_store_from_before_the_last_release(s, bad):
     claim = s.a.claim(1)
-    if not bad:
-        s.a.release(claim)
     s.a.call("store", block=1, stamp=7)
-    s.a.release(claim, bad)
-    s.a.read(s.a.claim(1, op="take"), 7, cell=1)
+    s.a.release(claim)
+    s.a.read(s.a.claim(1, op="take"), 7 * bad, cell=1)
+
+
+@story("takes-are-blank")
+def raw_store_into_a_reserve(s, bad):
+    claim = None if bad else s.a.claim(1, op="take")
+    s.a.call("store", block=1, stamp=7)
+    s.a.read(claim or s.a.claim(1, op="take"), 7, cell=1)
 
 
 @story("takes-heed-fences", "one-owner")

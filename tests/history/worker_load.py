@@ -101,7 +101,7 @@ class User:
     def mix(self):
         steps = {self.take: 20, self.use: 30, self.end: 14, self.use_ended: 12, self.batch: 2}
         steps[self.use_many] = 4
-        # A raw store may rightly change any block of its host, a cached value too.
+        # A raw load may rightly show a cached value of its host, whose bytes the checker does not know.
         steps[self.trespass] = 0 if self.load.options.has_cache else 16
         while not self.phases.resting.is_set():
             for step in self.random.choices(list(steps), list(steps.values()), k=4):

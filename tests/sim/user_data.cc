@@ -6,7 +6,7 @@
 namespace tenure::sim {
 namespace {
 
-// Raw accesses keep away from the stamps, since any worker of a host may make them.
+// Raw accesses keep away from the stamps, so that they may come at any moment.
 constexpr uint64_t kRawOffset = 8192;
 
 // Unaligned, across a page and across a chunk, and at the same places in different pages, so that reused
@@ -83,14 +83,39 @@ void User::judge_error(const Claim& claim, const Error& error, bool was_let_go) 
   }
 }
 
-// The witness judges these.
+// Half go to a block that the table has for this worker, be it in a claim, in the reserve or on its way.
+// The witness judges the loads.
 void User::access_raw() {
   auto pair = std::make_unique<Pair>();
-  const worker::Buffer buffer = buffer_over(*pair, chance_.one_in(2));
+  const bool writes = chance_.one_in(2);
+  const worker::Buffer buffer = buffer_over(*pair, writes);
   const Duration timeout = some_timeout();
-  const Ticket& last = core_.router().grant().devices.back();
-  core().access_raw(chance_.below(last.first_block + last.blocks) * kBlockBytes + kRawOffset, buffer, timeout,
-                    answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
+  const worker::Router& router = core().router();
+  const Ticket& last = router.grant().devices.back();
+  PoolBlock block = chance_.below(last.first_block + last.blocks);
+  std::vector<PoolBlock> own;
+  for (const size_t device : worker::members(router.live())) {
+    const worker::DeviceSession& session = router.tenancy(device)->session;
+    session.for_each_mine(0, session.layout().blocks,
+                          [&](Block mine) { own.push_back(session.pool_block(mine)); });
+  }
+  if (block % 2 == 0 && !own.empty()) block = own[block / 2 % own.size()];
+
+  bool claimed = false;
+  for (const worker::Handle& handle : core_.ledger().handles()) {
+    const worker::DeviceSession& session = handle->tenancy->session;
+    handle->for_each_held([&](const worker::TableEntry& entry) {
+      claimed |= !session.lost() && session.pool_block(entry.block) == block;
+    });
+  }
+  auto judge = [=, this, pair = std::move(pair)](Result<>& result) {
+    const bool judged = result.ok() || result.error().failure() == Failure::kNotOwner;
+    if (!writes || !judged || result.ok() == claimed) return;
+    world_.scheduler.fail("promise 1: {}'s raw store to block {} {}", process.name, block,
+                          claimed ? "was kept from its claim" : "landed outside its claims");
+  };
+  core().access_raw(block * kBlockBytes + kRawOffset, buffer, timeout,
+                    answer("raw access", timeout, std::move(judge)));
 }
 
 }  // namespace tenure::sim

@@ -180,10 +180,24 @@ TEST_F(StoreToASibling, DoesNotLandInTheNextClaimOfABlockThatItFoundFree) {
   EXPECT_TRUE(stored() == Bytes(data.size()));
 }
 
-TEST_F(StoreToASibling, OutlastsAnOutageAndABrokenLink) {
+TEST_F(StoreToASibling, IsRejected) {
+  std::optional<Result<>> outcome;
+  core.access_raw(address, Source(data), 60s, [&outcome](Result<> result) { outcome = std::move(result); });
+  pool.pass(1s);
+  EXPECT_TRUE(outcome && !outcome->ok() && outcome->error().failure() == Failure::kNotOwner);
+  EXPECT_TRUE(stored() == Bytes(data.size()));
+}
+
+TEST_F(StoreToASibling, ByPermitOutlastsAnOutageAndABrokenLink) {
+  const auto permit = [this](uint32_t block) {
+    return Permit{block, rig().word(block).bits(), held->tenancy->session.era()};
+  };
+  const std::array runs{PermitRun{permit(kFirst), kBlockBytes - 100, 100},
+                        PermitRun{permit(kFirst + 1), 0, data.size() - 100}};
   std::optional<Result<>> outcome;
   pool.down[0] = true;
-  core.access_raw(address, Source(data), 60s, [&outcome](Result<> result) { outcome = std::move(result); });
+  core.access_permitted(runs, Source(data), 60s,
+                        [&outcome](Result<> result) { outcome = std::move(result); });
   pool.pass(10s);
   pool.down[0] = false;
   while (!outcome && stored().front() == std::byte()) pool.pass(1ms);
