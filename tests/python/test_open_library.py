@@ -1,13 +1,11 @@
 """Open bugs of the library. Each test asks for the right behaviour, and so fails."""
 
-import contextlib
 import subprocess
 import sys
 
 import pytest
 
-import tenure
-from harness import BLOCK, BUILD, ROOT, run, wait_until
+from harness import BUILD, ROOT, run
 
 pytestmark = pytest.mark.release_only
 
@@ -68,14 +66,3 @@ def test_a_dropped_claims_permit_fails_in_a_sibling(one_cluster, tmp_path):
     flags = [f"-I{ROOT / 'include'}", f"-L{lib}", f"-Wl,-rpath,{lib}", "-ltenure"]
     run("c++", "-std=c++20", "-xc++", "-", *flags, "-o", program, input=STORES_AFTER_A_DROP)
     assert run(program, one_cluster.dir).stdout == "0", "so many of 50 stores were acknowledged"
-
-
-@pytest.mark.xfail(reason="a take tells the device nothing", raises=AssertionError)
-def test_a_take_reads_no_earlier_raw_store(one_cluster):
-    worker, sibling = one_cluster.connect(0), one_cluster.connect(0)
-    reserve = worker.reserve(8)
-    wait_until(lambda: reserve.block_count)
-    for block in range(worker.pool_blocks):
-        with contextlib.suppress(tenure.NotOwner):
-            sibling.store(block * BLOCK, b"late")
-    assert reserve.take().read(0, 4) == bytes(4)

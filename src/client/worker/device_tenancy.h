@@ -20,6 +20,9 @@ struct DeviceTenancy {
   Outbox outbox{session, search};
   Vouching vouching{session, outbox};
   std::multimap<Block, RawStore*> raw_stores;  // that may still land in blocks that are mine
+  // For HoldingLedger::word_if_claimed, and under the ledger's lock.
+  Mapping places;
+  uint64_t places_trims = 0;
 };
 
 inline Error why_lost(const DeviceSession& session) {

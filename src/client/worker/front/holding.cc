@@ -93,6 +93,46 @@ Handle HoldingLedger::add(std::shared_ptr<DeviceTenancy> tenancy, Entries entrie
   return Handle::adopt(&holding);
 }
 
+void HoldingLedger::restore(const Handle& handle) {
+  const SpinLock::Hold hold(lock);
+  handle->let_go = false;
+  note_places(*handle);
+}
+
+std::optional<Word> HoldingLedger::word_if_claimed(DeviceTenancy& tenancy, Block block) {
+  if (!tenancy.session.is_mine(block)) return std::nullopt;
+  if (tenancy.places_trims != trims_) find_places(tenancy);
+  const SpinLock::Hold hold(lock);
+  const auto [holding, index] = tenancy.places.as<Place>()[raw(block)];
+  const bool claimed = holding != nullptr && !holding->let_go && holding->tenancy.get() == &tenancy &&
+                       index < holding->entries.size() && holding->entries[index].block == block &&
+                       holding->holds(index);
+  return claimed ? std::optional(holding->entries[index].word) : std::nullopt;
+}
+
+void HoldingLedger::find_places(DeviceTenancy& tenancy) {
+  Mapping places(tenancy.session.layout().blocks * sizeof(Place));
+  {
+    const SpinLock::Hold hold(lock);
+    std::swap(tenancy.places, places);
+    tenancy.places_trims = trims_;
+    notes_places_ = true;
+  }
+  for (const Handle& handle : handles()) {
+    const SpinLock::Hold hold(lock);
+    if (handle->tenancy.get() == &tenancy) note_places(*handle);
+  }
+}
+
+void HoldingLedger::note_places(Holding& holding) const {
+  auto* const places = holding.tenancy->places.as<Place>();
+  for (size_t index = 0; places != nullptr && index < holding.entries.size(); ++index) {
+    // A hand-over's gaps are marked only after it is added, but they have no word.
+    const auto [block, word] = holding.entries[index];
+    if (holding.holds(index) && word != Word()) places[raw(block)] = {&holding, index};
+  }
+}
+
 std::vector<Holding*> HoldingLedger::lend_blanks(size_t count) {
   std::vector<Holding*> blanks(count);
   for (Holding*& blank : blanks) blank = &take_spare();
@@ -108,6 +148,7 @@ void HoldingLedger::free_empty_slabs() {
   std::erase_if(slabs_, [](const auto& slab) { return slab->in_use == 0; });
   spare_.shrink_to_fit();
   empty_slabs_ = 0;
+  ++trims_;
 }
 
 HoldingLedger::Iterator& HoldingLedger::Iterator::operator++() {

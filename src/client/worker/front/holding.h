@@ -171,7 +171,12 @@ class HoldingLedger {
   }
 
   // Undoes remove(), for a give that was refused.
-  void restore(const Handle& handle) { handle->let_go = false; }
+  void restore(const Handle& handle);
+
+  // The block's word, if a claim holds it now. The first call walks all holdings, and from then on each new
+  // one notes its blocks, so a worker that never asks pays nothing. Throws std::system_error if it cannot map
+  // memory for that.
+  std::optional<Word> word_if_claimed(DeviceTenancy& tenancy, Block block);
 
   // Gives back the memory of empty slabs, if they are many. Not during a walk over handles().
   void trim() {
@@ -213,22 +218,33 @@ class HoldingLedger {
   static constexpr size_t kEntriesKept =
       32;  // a blank holding keeps room for these, so a take allocates nothing
 
+  // Where a block was last in a claim. Only the holding can say whether it still is.
+  struct Place {
+    Holding* holding;
+    size_t index;
+  };
+
   static void recycle(Holding& holding);
   void publish(Holding& holding) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock) {
     holding.id = ++ids_;
     holding.condemned = false;
     holding.handles.store(1, std::memory_order_relaxed);
     holding.let_go.store(false, std::memory_order_relaxed);
+    if (notes_places_) note_places(holding);
   }
+  void note_places(Holding& holding) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock);
+  void find_places(DeviceTenancy& tenancy);
   bool map_ahead(size_t count);
   Holding& take_spare();
   void free_empty_slabs();
 
   uint64_t ids_ ABSL_GUARDED_BY(lock) = 0;
+  bool notes_places_ ABSL_GUARDED_BY(lock) = false;
   alignas(64) std::vector<std::unique_ptr<HoldingSlab>> slabs_;
   std::vector<Mapping> ahead_;   // for the next slabs
   std::vector<Holding*> spare_;  // the latest is used first, since it is still in cache
   size_t empty_slabs_ = 0;
+  uint64_t trims_ = 1;  // places from before the latest may lie in slabs that are gone
 };
 
 inline Handle::~Handle() {

@@ -24,6 +24,20 @@ Error no_tenancy(const Ticket& ticket) {
   return unavailable(explain(ticket.obstacle == Status::kOk ? Status::kBroken : ticket.obstacle));
 }
 
+// A raw store goes with the words of the claims that hold its blocks now. If one has no claim, a single piece
+// goes for the device to reject and to log. That expects a free word, which no access can meet.
+RawRuns store_runs(HoldingLedger& ledger, DeviceTenancy& tenancy, Address start, uint64_t size) {
+  RawRuns runs;
+  for (uint64_t position = 0; position < size; position += runs.back().range.length) {
+    const Address address = start + position;
+    const uint64_t length = std::min(size - position, kBlockBytes - raw(address) % kBlockBytes);
+    const std::optional<Word> word = ledger.word_if_claimed(tenancy, block_at(address));
+    if (!word) return {{position, {address, piece_at(raw(address), length), Word(Owner(), 1)}}};
+    runs.push_back({position, {address, length, *word}});
+  }
+  return runs;
+}
+
 // Whether the worker has let go of one of those permits' blocks, and the device has yet to hear of it.
 bool has_dropped(const DeviceTenancy& tenancy, const RawRuns& runs) {
   std::map<Block, Word> mine;
@@ -100,8 +114,14 @@ Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeo
   const Ticket& ticket = router_.grant().devices[device];
   if (!router_.tenancy(device)) return fail(done, no_tenancy(ticket));
   const Address address{pool_address - ticket.first_block * kBlockBytes};
-  return transfer_raw(router_.tenancy(device), {{0, {address, length}}}, std::move(buffer),
-                      deadline_after(timeout), std::move(done));
+  RawRuns runs{{0, {address, length}}};
+  try {
+    if (buffer.writes() && length > 0) runs = store_runs(ledger_, *router_.tenancy(device), address, length);
+  } catch (const std::system_error& error) {
+    return fail(done, unavailable(error.what()));
+  }
+  return transfer_raw(router_.tenancy(device), std::move(runs), std::move(buffer), deadline_after(timeout),
+                      std::move(done));
 }
 
 // A word can recur in another era, so the device cannot judge such a permit.

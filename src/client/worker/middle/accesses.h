@@ -16,12 +16,14 @@ struct Access {
 // Each call throws std::invalid_argument before anything is sent, and then drops `done`.
 class Accesses {
  public:
-  Accesses(const Router& router, const bool& closed) : router_(router), closed_(closed) {}
+  Accesses(const Router& router, HoldingLedger& ledger, const bool& closed)
+      : router_(router), ledger_(ledger), closed_(closed) {}
 
   Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) const;
   // Each succeeds or fails on its own, and the answer comes when all have.
   Cancel access_many(std::span<const Access> accesses, Duration timeout,
                      Done<std::vector<Result<>>> done) const;
+  // A load may read any block of the host, but a store reaches only this worker's claims.
   Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) const;
   // A `patient` call times out only once a device has moved none of this worker's data for `timeout`.
   // If runs on several devices fail, the answer is that of the device which the list names first.
@@ -35,6 +37,7 @@ class Accesses {
   std::optional<Error> obstacle_to(const Permit& permit, size_t device) const;
 
   const Router& router_;
+  HoldingLedger& ledger_;
   const bool& closed_;
 };
 

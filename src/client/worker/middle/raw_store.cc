@@ -4,17 +4,13 @@
 
 namespace tenure::worker {
 
-bool RawStore::enter(const Range& range) {
-  if (range.length == 0) return true;
-  bool all_mine = true;
+void RawStore::enter(const Range& range) {
+  if (range.length == 0) return;
   const uint64_t start = raw(range.address);
   for (uint64_t index = start / kBlockBytes; index * kBlockBytes < start + range.length; ++index) {
     const Block block = Block{} + index;
-    const bool mine = tenancy_.session.is_mine(block);
-    if (mine) places_.push_back(tenancy_.raw_stores.emplace(block, this));
-    all_mine &= mine;
+    if (tenancy_.session.is_mine(block)) places_.push_back(tenancy_.raw_stores.emplace(block, this));
   }
-  return all_mine;
 }
 
 void RawStore::leave_blocks() {

@@ -1,5 +1,5 @@
-// A store that names its blocks by address or by permit, and not through a claim. The device lets it into any
-// block of the host, so this worker's blocks must not leave their claims for as long as it may land.
+// A store that names its blocks by address or by permit, and not through a claim. Like a write, it keeps this
+// worker's blocks from leaving their claims for as long as it may land.
 #pragma once
 
 #include "client/worker/front/holding.h"
@@ -13,8 +13,8 @@ class RawStore {
   RawStore& operator=(const RawStore&) = delete;
   ~RawStore() { leave_blocks(); }
 
-  // Says that it goes to that range. False unless all of those blocks are this worker's.
-  bool enter(const Range& range);
+  // Says that it goes to that range.
+  void enter(const Range& range);
   bool keeps_blocks() const { return !places_.empty(); }
   // It can no longer land.
   void end();

@@ -13,6 +13,9 @@ struct Deadline {
                        // so long
 };
 
+// How many of the `rest` of an access's bytes go in the request that begins at `offset`.
+uint64_t piece_at(uint64_t offset, uint64_t rest);
+
 // Through a handle, in pieces that each carry their block's word. REQUIRES: the range lies within the claim.
 Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Deadline deadline, Done<> done);
 
@@ -23,8 +26,8 @@ struct RawRun {
 };
 using RawRuns = absl::InlinedVector<RawRun, 1>;
 
-// The device alone judges these. A run that expects no word must be the only one. It may go in one request,
-// and so has at most kMaxAccessBytes. REQUIRES: there are runs, and they lie within the buffer.
+// The device alone judges these. A run that expects no word must be a load's only one. It may go in one
+// request, and so has at most kMaxAccessBytes. REQUIRES: there are runs, and they lie within the buffer.
 Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Deadline deadline,
                     Done<> done);
 
