@@ -49,11 +49,14 @@ TEST_F(DataTest, OnlyTheOwningHeadHasAccess) {
   EXPECT_EQ(alice.load(block(7), 1).text(), std::string(1, '\0'));
 }
 
-TEST_F(DataTest, AnotherSlotOfTheHeadHasAccess) {
+TEST_F(DataTest, AnotherSlotOfTheHeadLoadsFreelyAndStoresOnlyByPermit) {
   const Client agent = attach(2);
   const Client first = join(agent, 0);
   ASSERT_EQ(claim(first, 7), kOk);
-  EXPECT_EQ(join(agent, 1).store(block(7), "x"), kOk);
+  const Client sibling = join(agent, 1);
+  EXPECT_EQ(sibling.store(block(7), "x", word(7)), kOk);
+  EXPECT_EQ(sibling.store(block(7), "y"), Status::kNotOwner);
+  EXPECT_EQ(sibling.load(block(7), 1).text(), "x");
 }
 
 TEST_F(DataTest, OfferedBlockCannotBeAccessedUntilAccepted) {

@@ -148,7 +148,11 @@ class Trial : public Rig {
     const Reply reply = by.load(block(kFirst + index), 1);
     RC_ASSERT(name_of(reply.status()) == name_of(expected));
     const auto byte = static_cast<char>('a' + below(26));
-    RC_ASSERT(name_of(by.store(block(kFirst + index), std::string(1, byte))) == name_of(expected));
+    const bool is_holder = by.identity().role == Role::kWorker && by.identity().slot == holding.by.slot;
+    const bool needs_permit = expected == kOk && !is_holder;
+    if (needs_permit) RC_ASSERT(name_of(by.store(block(kFirst + index), "!")) == name_of(kNotOwner));
+    const Word permit = needs_permit ? word(kFirst + index) : Word();
+    RC_ASSERT(name_of(by.store(block(kFirst + index), std::string(1, byte), permit)) == name_of(expected));
     if (expected != kOk) return;
     RC_ASSERT(reply.text() == std::string(1, holding.byte));
     holding.byte = byte;

@@ -117,7 +117,7 @@ class PutBack : public Offers {
     const Proposal proposal{.id = offers::Id::of("id", "an id"), .tag = offers::Tag::of("tag", "a tag")};
     EXPECT_EQ(pool.run(offers::publish(manager, entries, proposal)), Published::kReady);
     Handle handle = accept("tag");
-    EXPECT_EQ(sibling.store(address_of(kBlock), "used"), Status::kOk);
+    EXPECT_EQ(sibling.store(address_of(kBlock), "used", rig.word(raw(kBlock))), Status::kOk);
     return handle;
   }
   void fill_inbox() {
@@ -161,7 +161,8 @@ TEST_F(PutBack, AnExtentIsBlankThoughItsDeviceWasKilledBetweenABlocksRenewalAndI
   pool.reset_links();
   ASSERT_EQ(rig.pass(rig.connect(session.identity()), session.owner(), raw(kBlock)), Status::kOk);
   rig.open();
-  ASSERT_EQ(rig.connect(sibling.identity()).store(address_of(kBlock), "late"), Status::kOk);
+  ASSERT_EQ(rig.connect(sibling.identity()).store(address_of(kBlock), "late", rig.word(raw(kBlock))),
+            Status::kOk);
   pool.pass(1s);
   ASSERT_TRUE(accept("tag"));
   EXPECT_EQ(rig.connect(sibling.identity()).load(address_of(kBlock), 4).text(), std::string(4, 0));
