@@ -59,7 +59,8 @@ bool may_transfer(const Caller& caller, const OwnerChange& transfer) {
   return caller.is_slot(transfer.from) && (transfer.is_renewal() || is_offer_to_live(transfer));
 }
 
-bool may_access(const Caller& caller, Word word, Word expect) {
+bool may_access(const Caller& caller, bool stores, Word word, Word expect) {
+  if (stores && expect == Word()) return caller.is_slot(word.owner());  // a sibling needs a permit
   return word.owner().state() == BlockState::kOwned && caller.is_named_by(word.owner()) &&
          (expect == Word() || expect == word);
 }

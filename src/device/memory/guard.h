@@ -40,7 +40,7 @@ struct OwnerChange {
 bool may_transfer(const Caller& caller, const OwnerChange& transfer);
 
 // A data access to a block with this word. `expect` is the request's, or 0.
-bool may_access(const Caller& caller, Word word, Word expect);
+bool may_access(const Caller& caller, bool stores, Word word, Word expect);
 
 // A store above the data blocks and below the offers' bodies.
 bool may_store(const Caller& caller, const Layout& layout, Address address, uint64_t length);
