@@ -150,11 +150,25 @@ typedef void (*tenure_release_listener)(const tenure_release_request* request, v
 tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_release_listener listener,
                                                void* context);
 
-/* Raw accesses, of up to 8 MiB. An address is block * TENURE_BLOCK_SIZE + offset. */
+/* Raw accesses, of up to 8 MiB. An address is block * TENURE_BLOCK_SIZE + offset. A load may read any block
+ * of this host, but a store reaches only this worker's claims. */
 tenure_status tenure_worker_store(tenure_worker* worker, uint64_t address, const void* data, size_t size,
                                   int64_t timeout);
 tenure_status tenure_worker_load(tenure_worker* worker, uint64_t address, void* into, size_t size,
                                  int64_t timeout);
+
+/* Lets any worker of the same host reach one block of a claim, for as long as that claim holds it. */
+typedef struct tenure_permit {
+  uint64_t block;
+  uint64_t word;
+  uint64_t era;
+} tenure_permit;
+
+tenure_status tenure_claim_permit(const tenure_claim* claim, size_t index, tenure_permit* permit);
+tenure_status tenure_worker_store_permitted(tenure_worker* worker, tenure_permit permit, uint64_t offset,
+                                            const void* data, size_t size, int64_t timeout);
+tenure_status tenure_worker_load_permitted(tenure_worker* worker, tenure_permit permit, uint64_t offset,
+                                           void* into, size_t size, int64_t timeout);
 
 /* Returns how many blocks the claim has, and puts the first `room` of their numbers in `blocks`. */
 size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t room);

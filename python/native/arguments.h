@@ -44,6 +44,20 @@ T to_unsigned(py::handle value, const char* name) {
   return static_cast<T>(number);
 }
 
+// From a tenure.Permit, or any sequence of its three numbers.
+inline std::optional<Permit> to_permit(py::handle permit) {
+  if (permit.is_none()) return std::nullopt;
+  if ((!py::isinstance<py::tuple>(permit) && !py::isinstance<py::list>(permit)) || py::len(permit) != 3)
+    throw py::type_error("a permit must be the three numbers that Claim.permit() gives");
+  const auto field = [permit](int index) {
+    const uint64_t number = PyLong_AsUnsignedLongLong(permit[py::int_(index)].ptr());
+    if (PyErr_Occurred() == nullptr) return number;
+    PyErr_Clear();
+    throw py::value_error("that is not a claim's permit");
+  };
+  return Permit{field(0), field(1), field(2)};
+}
+
 // Messages, tags and paths need not be UTF-8.
 inline py::object to_text(std::string_view text) {
   return py::reinterpret_steal<py::object>(

@@ -45,6 +45,11 @@ void give(BoundClaim& self, py::handle head, const std::string& tag, double time
   without_gil([&] { self.claim.give(receiver, tag, to_timeout(timeout), to_timeout(lifetime, "lifetime")); });
 }
 
+py::object permit(const BoundClaim& self, py::handle index) {
+  const auto [block, word, era] = self.claim.permit(to_unsigned(index, "index"));
+  return py::module_::import("tenure.permit").attr("Permit")(block, word, era);
+}
+
 }  // namespace
 
 py::object to_claim(py::object object, const char* rule) {
@@ -70,6 +75,8 @@ void bind_claim(py::module_& module) {
       .def_property_readonly(
           "late", [](const BoundClaim& self) { return self.claim.late(); },
           "Whether its device is overdue. Evicting it then gives no usable block.")
+      .def("permit", permit, "index"_a = 0,
+           "Lets any worker of this host reach `blocks[index]`, for as long as the claim holds it.")
       .def("write", write, "offset"_a, "data"_a, timeout_argument(),
            "Stores any contiguous buffer, or a list of them end to end.")
       .def("read", read, "offset"_a, "size"_a, timeout_argument(), "Returns `size` bytes.")

@@ -92,37 +92,46 @@ py::list read_many(Worker& self, const py::iterable& items, double timeout) {
   return held.to_list(without_gil([&] { return self.read_many(reads, to_timeout(timeout)); }));
 }
 
-BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
+py::object accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
   AcceptRequest request = to_accept_request(tag, blocks);
   request.provisional = true;
-  return {self, without_gil([&] {
-            Claim accepted = self->accept(request, to_timeout(timeout));
-            // After an interrupt, the caller gets the signal's exception instead.
-            GilReleased::interrupted() ? accepted.put_back() : accepted.keep();
-            return accepted;
-          })};
+  // It is made first, since a failure to make it later would lose a hand-over.
+  py::object boxed = Boxed<BoundClaim>::box({self});
+  Boxed<BoundClaim>::unbox(boxed)->claim = without_gil([&] {
+    Claim accepted = self->accept(request, to_timeout(timeout));
+    // After an interrupt, the caller gets the signal's exception instead.
+    GilReleased::interrupted() ? accepted.put_back() : accepted.keep();
+    return accepted;
+  });
+  return boxed;
 }
 
-void store(Worker& self, py::handle address, py::handle data, double timeout) {
+void store(Worker& self, py::handle address, py::handle data, double timeout, py::handle permit) {
   const uint64_t start = to_unsigned(address, "address");
+  const std::optional<Permit> within = to_permit(permit);
   const PythonBuffer buffer = PythonBuffer::to_send(data);
-  without_gil([&] { self.store(start, buffer.bytes(), to_timeout(timeout)); });
+  const Timeout limit = to_timeout(timeout);
+  without_gil([&] {
+    within ? self.store(*within, start, buffer.bytes(), limit) : self.store(start, buffer.bytes(), limit);
+  });
 }
 
-void fill(Worker& self, py::handle address, std::span<std::byte> into, double timeout) {
+void fill(Worker& self, py::handle address, std::span<std::byte> into, double timeout, py::handle permit) {
   const uint64_t start = to_unsigned(address, "address");
-  without_gil([&] { self.load(start, into, to_timeout(timeout)); });
+  const std::optional<Permit> within = to_permit(permit);
+  const Timeout limit = to_timeout(timeout);
+  without_gil([&] { within ? self.load(*within, start, into, limit) : self.load(start, into, limit); });
 }
 
-py::object load(Worker& self, py::handle address, py::handle size, double timeout) {
+py::object load(Worker& self, py::handle address, py::handle size, double timeout, py::handle permit) {
   const NewBytes result(to_unsigned(size, "size"), kMaxAccessBytes);
-  fill(self, address, result.bytes(), timeout);
+  fill(self, address, result.bytes(), timeout, permit);
   return result.object();
 }
 
-size_t load_into(Worker& self, py::handle address, py::handle into, double timeout) {
+size_t load_into(Worker& self, py::handle address, py::handle into, double timeout, py::handle permit) {
   const PythonBuffer buffer = PythonBuffer::to_fill(into);
-  fill(self, address, buffer.bytes(), timeout);
+  fill(self, address, buffer.bytes(), timeout, permit);
   return buffer.bytes().size();
 }
 
@@ -172,11 +181,13 @@ WorkerClass bind_worker(py::module_& module) {
            "Waits for an extent or a hand-over under that tag, and takes it. Of an extent it takes at most "
            "the "
            "first `blocks`; a hand-over that is larger raises Unavailable, and stays on offer.")
-      .def("store", store, "address"_a, "data"_a, timeout_argument(),
-           "A raw store of up to 8 MiB. An address is block * BLOCK_SIZE + offset.")
-      .def("load", load, "address"_a, "size"_a, timeout_argument(), "A raw load of up to 8 MiB.")
-      .def("load_into", load_into, "address"_a, "buffer"_a, timeout_argument(),
-           "A raw load that fills the whole buffer. Returns its size in bytes.")
+      .def("store", store, "address"_a, "data"_a, timeout_argument(), py::kw_only(), "permit"_a = py::none(),
+           "A raw store of up to 8 MiB, to this worker's claims. An address is block * BLOCK_SIZE + offset. "
+           "With a `permit`, it is an offset in that block.")
+      .def("load", load, "address"_a, "size"_a, timeout_argument(), py::kw_only(), "permit"_a = py::none(),
+           "A raw load of up to 8 MiB.")
+      .def("load_into", load_into, "address"_a, "buffer"_a, timeout_argument(), py::kw_only(),
+           "permit"_a = py::none(), "A raw load that fills the whole buffer. Returns its size in bytes.")
       .def("count", count, "name"_a, "amount"_a = 1, "Adds to a count that the agent exports.")
       .def("close", close, timeout_argument(), "Releases every claim, and gives up the slot.")
       .def("__enter__", [](const py::object& self) { return self; })

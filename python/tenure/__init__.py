@@ -20,6 +20,7 @@ from tenure._native import (
 )
 from tenure.errors import Error, Fenced, NotOwner, Refused, Unavailable
 from tenure.extents import Extent, Listing, PendingRelease
+from tenure.permit import Permit
 
 __version__ = VERSION
 __all__ = [
@@ -33,6 +34,7 @@ __all__ = [
     "Listing",
     "NotOwner",
     "PendingRelease",
+    "Permit",
     "Refused",
     "ReleaseRequest",
     "ReleaseRequests",

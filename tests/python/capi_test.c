@@ -30,6 +30,13 @@ static void claims_are_written_read_and_released(tenure_worker* worker) {
   CHECK(tenure_worker_store(worker, blocks[1] * TENURE_BLOCK_SIZE, "LL", 2, WAIT) == TENURE_OK);
   CHECK(tenure_claim_read(claim, TENURE_BLOCK_SIZE - 2, text, 5, WAIT) == TENURE_OK &&
         strcmp(text, "heLLo") == 0);
+  tenure_permit permit;
+  char lent[3] = "";
+  CHECK(tenure_claim_permit(claim, 3, &permit) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_claim_permit(claim, 1, &permit) == TENURE_OK && permit.block == blocks[1]);
+  CHECK(tenure_worker_store_permitted(worker, permit, 1, "p", 1, WAIT) == TENURE_OK);
+  CHECK(tenure_worker_load_permitted(worker, permit, 0, lent, 2, WAIT) == TENURE_OK &&
+        strcmp(lent, "Lp") == 0);
   const struct iovec parts[] = {{text + 3, 2}, {NULL, 0}, {text, 3}, {NULL, 1}};
   CHECK(tenure_claim_writev(claim, 7, parts, 3, WAIT) == TENURE_OK);
   CHECK(tenure_claim_readv(claim, 8, parts, 1, WAIT) == TENURE_OK && strcmp(text, "heLoh") == 0);

@@ -276,6 +276,31 @@ tenure_status tenure_worker_load(tenure_worker* worker, uint64_t address, void* 
   });
 }
 
+tenure_status tenure_claim_permit(const tenure_claim* claim, size_t index, tenure_permit* permit) {
+  return guarded([&] {
+    const auto [block, word, era] = required(claim, "claim")->permit(index);
+    *required(permit, "permit") = {block, word, era};
+  });
+}
+
+tenure_status tenure_worker_store_permitted(tenure_worker* worker, tenure_permit permit, uint64_t offset,
+                                            const void* data, size_t size, int64_t timeout) {
+  return guarded([&] {
+    required(worker, "worker")
+        ->store({permit.block, permit.word, permit.era}, offset, span_at<const std::byte>(data, size, "data"),
+                Timeout(timeout));
+  });
+}
+
+tenure_status tenure_worker_load_permitted(tenure_worker* worker, tenure_permit permit, uint64_t offset,
+                                           void* into, size_t size, int64_t timeout) {
+  return guarded([&] {
+    required(worker, "worker")
+        ->load({permit.block, permit.word, permit.era}, offset, span_at<std::byte>(into, size, "into"),
+               Timeout(timeout));
+  });
+}
+
 size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t room) {
   const size_t count = claim == nullptr ? 0 : claim->block_count();
   for (size_t index = 0; blocks != nullptr && index < std::min(room, count); ++index) {
