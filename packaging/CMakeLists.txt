@@ -7,7 +7,8 @@ set(exports ${CMAKE_CURRENT_SOURCE_DIR}/libtenure.map)
 add_library(tenure SHARED $<TARGET_OBJECTS:tenure_library> $<TARGET_OBJECTS:tenure_extents>
   $<TARGET_OBJECTS:tenure_capi> $<TARGET_OBJECTS:tenure_cache>)
 target_link_libraries(tenure PRIVATE tenure_cache tenure_library tenure_extents)
-target_link_options(tenure PRIVATE LINKER:--version-script=${exports},--no-undefined,--as-needed)
+target_link_options(tenure PRIVATE LINKER:--version-script=${exports},--no-undefined,--as-needed
+  LINKER:-z,nodelete) # it installs handlers, which must outlast a dlclose
 target_include_directories(tenure INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_features(tenure INTERFACE cxx_std_20)
 set_target_properties(tenure PROPERTIES

@@ -10,6 +10,7 @@
 #include <unordered_set>
 
 #include "binding.h"
+#include "client/worker/front/headroom.h"
 #include "core/protocol/wire.h"
 #include "evict.h"
 #include "many.h"
@@ -146,6 +147,7 @@ class Completions {
       box[0] = to_python(call, mailbox_->spot.outcome);
       return box;
     }
+    const worker::OnShortage rule(worker::OnShortage::kRetry);  // the call has begun, and uses its buffers
     calls_.emplace(serial, std::move(call));
     return py::int_(serial);
   }
@@ -193,6 +195,9 @@ class Completions {
     } catch (const py::error_already_set& error) {  // a signal's handler has raised
       call = {};
       return wake(future, "set_exception", error.value());
+    } catch (const std::bad_alloc&) {
+      call = {};
+      return wake(future, "set_exception", py::reinterpret_borrow<py::object>(PyExc_MemoryError));
     }
     call = {};
     outcome = {};
@@ -252,9 +257,9 @@ class Completions {
   Clock::time_point streak_ends_;
 };
 
-// A claim, for offsets, or a worker, for raw addresses.
+// A claim or a worker's permit, for offsets, or a worker, for raw addresses.
 struct Target {
-  explicit Target(py::handle object) {
+  Target(py::handle object, py::handle within) : permit(to_permit(within)) {
     if (BoundClaim* const bound = Boxed<BoundClaim>::unbox(object)) {
       worker = bound->worker;
       claim = &bound->claim;
@@ -265,6 +270,7 @@ struct Target {
 
   SharedWorker worker;
   Claim* claim = nullptr;
+  std::optional<Permit> permit;
 };
 
 py::object claim(Completions& self, const SharedWorker& worker, py::handle blocks, bool contiguous,
@@ -352,15 +358,18 @@ Buffers buffers_for(const Target& target, py::handle object, PythonBuffer (*open
   return target.claim ? Buffers(object, open) : Buffers(py::make_tuple(object), open);
 }
 
-py::object write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
-  const Target target(object);
+py::object write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout,
+                 py::handle permit) {
+  const Target target(object, permit);
   const uint64_t start = to_unsigned(offset, "offset");
   Buffers buffers = buffers_for(target, data, PythonBuffer::to_send);
   const auto parts = buffers.parts<const std::byte>();
   const bool quick = buffers.size() <= kLargestQuickAccess;
   return self.start({.worker = target.worker, .buffers = std::move(buffers), .quick = quick}, [&](auto done) {
     target.claim ? target.claim->write_async(start, parts, done, to_timeout(timeout))
-                 : target.worker->store_async(start, parts.front(), done, to_timeout(timeout));
+    : target.permit
+        ? target.worker->store_async(*target.permit, start, parts.front(), done, to_timeout(timeout))
+        : target.worker->store_async(start, parts.front(), done, to_timeout(timeout));
   });
 }
 
@@ -370,19 +379,22 @@ py::object fill(Completions& self, const Target& target, py::handle offset,
   const uint64_t start = to_unsigned(offset, "offset");
   return self.start(std::move(call), [&](auto done) {
     target.claim ? target.claim->read_async(start, parts, done, to_timeout(timeout))
-                 : target.worker->load_async(start, parts.front(), done, to_timeout(timeout));
+    : target.permit
+        ? target.worker->load_async(*target.permit, start, parts.front(), done, to_timeout(timeout))
+        : target.worker->load_async(start, parts.front(), done, to_timeout(timeout));
   });
 }
 
-py::object read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout) {
-  const Target target(object);
+py::object read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout,
+                py::handle permit) {
+  const Target target(object, permit);
   const NewBytes result(to_unsigned(size, "size"), target.claim ? target.claim->size() : kMaxAccessBytes);
   return fill(self, target, offset, {result.bytes()}, {target.worker, {}, result.object()}, timeout);
 }
 
-py::object read_into(Completions& self, py::handle object, py::handle offset, py::handle into,
-                     double timeout) {
-  const Target target(object);
+py::object read_into(Completions& self, py::handle object, py::handle offset, py::handle into, double timeout,
+                     py::handle permit) {
+  const Target target(object, permit);
   Buffers buffers = buffers_for(target, into, PythonBuffer::to_fill);
   const auto parts = buffers.parts<std::byte>();
   const py::int_ size(buffers.size());
@@ -410,9 +422,9 @@ void bind_completions(py::module_& module) {
       .def("write_many", write_many, "worker"_a, "items"_a, "timeout"_a)
       .def("read_many", read_many, "worker"_a, "items"_a, "timeout"_a)
       .def("release", release, "claim"_a, "timeout"_a)
-      .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)
-      .def("read", read, "target"_a, "offset"_a, "size"_a, "timeout"_a)
-      .def("read_into", read_into, "target"_a, "offset"_a, "buffer"_a, "timeout"_a);
+      .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a, "permit"_a)
+      .def("read", read, "target"_a, "offset"_a, "size"_a, "timeout"_a, "permit"_a)
+      .def("read_into", read_into, "target"_a, "offset"_a, "buffer"_a, "timeout"_a, "permit"_a);
 }
 
 }  // namespace tenure::python

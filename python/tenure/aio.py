@@ -23,6 +23,7 @@ from tenure import _native
 from tenure._native import DEFAULT_TIMEOUT, Completions
 from tenure._types import Buffer, StrPath
 from tenure.errors import Error, Unavailable
+from tenure.permit import Permit
 
 __all__ = ["Claim", "Reserve", "Worker", "connect"]
 
@@ -110,16 +111,18 @@ class _Memory:
 
     blocking: _native.Claim | _native.Worker
 
-    async def _write(self, offset: int, data: Buffer, timeout: float) -> None:
-        await _call(lambda calls: calls.write(self.blocking, offset, data, timeout), sees_end=True)
+    async def _write(self, offset: int, data: Buffer, timeout: float, permit: Permit | None = None) -> None:
+        await _call(lambda calls: calls.write(self.blocking, offset, data, timeout, permit), sees_end=True)
 
-    async def _read(self, offset: int, size: int, timeout: float) -> bytes:
-        data: bytes = await _call(lambda calls: calls.read(self.blocking, offset, size, timeout))
+    async def _read(self, offset: int, size: int, timeout: float, permit: Permit | None = None) -> bytes:
+        data: bytes = await _call(lambda calls: calls.read(self.blocking, offset, size, timeout, permit))
         return data
 
-    async def _read_into(self, offset: int, buffer: Buffer, timeout: float) -> int:
+    async def _read_into(
+        self, offset: int, buffer: Buffer, timeout: float, permit: Permit | None = None
+    ) -> int:
         size: int = await _call(
-            lambda calls: calls.read_into(self.blocking, offset, buffer, timeout), sees_end=True
+            lambda calls: calls.read_into(self.blocking, offset, buffer, timeout, permit), sees_end=True
         )
         return size
 
@@ -151,6 +154,9 @@ class Claim(_Memory):
     @property
     def late(self) -> bool:
         return self.blocking.late
+
+    def permit(self, index: int = 0) -> Permit:
+        return self.blocking.permit(index)
 
     async def write(self, offset: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:
         await self._write(offset, data, timeout)
@@ -317,8 +323,9 @@ class Worker(_Memory):
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
         accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout), sees_end=True)
-        accepted._keep()
-        return Claim(accepted)
+        claim = Claim(accepted)
+        accepted._keep()  # last, since an exception after it would lose a hand-over
+        return claim
 
     async def release_requests(self) -> AsyncIterator[_native.ReleaseRequest]:
         """Each request as it comes, without end."""
@@ -335,14 +342,20 @@ class Worker(_Memory):
             finally:
                 loop.remove_reader(requests)
 
-    async def store(self, address: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await self._write(address, data, timeout)
+    async def store(
+        self, address: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT, *, permit: Permit | None = None
+    ) -> None:
+        await self._write(address, data, timeout, permit)
 
-    async def load(self, address: int, size: int, timeout: float = DEFAULT_TIMEOUT) -> bytes:
-        return await self._read(address, size, timeout)
+    async def load(
+        self, address: int, size: int, timeout: float = DEFAULT_TIMEOUT, *, permit: Permit | None = None
+    ) -> bytes:
+        return await self._read(address, size, timeout, permit)
 
-    async def load_into(self, address: int, buffer: Buffer, timeout: float = DEFAULT_TIMEOUT) -> int:
-        return await self._read_into(address, buffer, timeout)
+    async def load_into(
+        self, address: int, buffer: Buffer, timeout: float = DEFAULT_TIMEOUT, *, permit: Permit | None = None
+    ) -> int:
+        return await self._read_into(address, buffer, timeout, permit)
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         await _on_own_thread(lambda: self.blocking.close(timeout))

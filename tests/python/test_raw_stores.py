@@ -1,5 +1,6 @@
 """A raw store reaches only its own worker's claims, and a sibling uses a permit."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import json
@@ -68,3 +69,42 @@ def test_the_device_logs_each_store_that_misses_its_workers_claims(configure):
 
     wait_until(lambda: rejected() == worker.pool_blocks - 1)
     cluster.audit()
+
+
+def test_a_sibling_process_reaches_a_block_by_permit_while_its_claim_lasts(one_cluster):
+    claim, sibling = one_cluster.connect(0).claim(2), one_cluster.spawn_worker(0)
+    permit = claim.permit(1)
+    assert permit.block == claim.blocks[1]
+    sibling.store(5, b"hello", permit=permit)
+    assert claim.read(BLOCK + 5, 5) == sibling.load(5, 5, permit=json.loads(json.dumps(permit))) == b"hello"
+    with pytest.raises(tenure.NotOwner):
+        one_cluster.connect(1).load(5, 5, permit=permit)
+    claim.release()
+    with pytest.raises(tenure.NotOwner):
+        sibling.store(5, b"late", permit=permit)
+
+
+def test_permits_work_in_asyncio(one_cluster):
+    async def main():
+        owner, sibling = (tenure.aio.Worker(one_cluster.connect(0)) for _ in range(2))
+        claim, buffer = await owner.claim(), bytearray(2)
+        await sibling.store(5, b"hi", permit=claim.permit())
+        assert await sibling.load_into(5, buffer, permit=claim.permit()) == 2
+        assert await sibling.load(5, 2, permit=claim.permit()) == await claim.read(5, 2) == buffer == b"hi"
+
+    asyncio.run(main())
+
+
+def test_a_bad_permit_is_a_bad_argument(one_cluster):
+    worker = one_cluster.connect(0)
+    claim = worker.claim(1)
+    for permit in (7, "abc", (1, 2)):
+        with pytest.raises(TypeError, match="three numbers"):
+            worker.store(0, b"x", permit=permit)
+    for permit in ((0, 0, 0), (-1, 2, 3), (1, 2.0, 3), (1, 2, 1 << 64)):
+        with pytest.raises(ValueError, match="not a claim's permit"):
+            worker.store(0, b"x", permit=permit)
+    with pytest.raises(ValueError, match="pass the end"):
+        worker.load(BLOCK, 1, permit=claim.permit())
+    with pytest.raises(ValueError, match="has no block 1"):
+        claim.permit(1)

@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include "client/worker/front/headroom.h"
+
 namespace tenure::library {
 namespace {
 
@@ -24,6 +26,8 @@ struct Running {
 unsigned callback_depth() { return Running::innermost == nullptr ? 0 : Running::innermost->depth; }
 
 void run_callback(UserCallback&& callback) noexcept {
+  // A callback must not throw, but the program's own may ask for more than there will ever be.
+  const worker::OnShortage rule(worker::OnShortage::kSpend);
   Running running;
   std::exchange(callback, nullptr)();
   while (!running.next.empty()) {

@@ -5,6 +5,7 @@
 namespace tenure {
 namespace {
 
+using library::kLetsGo;
 using worker::Holding;
 using worker::WorkerCore;
 
@@ -79,14 +80,15 @@ std::vector<uint64_t> Claim::blocks() const {
 }
 
 std::vector<uint64_t> Claim::held_blocks() const {
-  return engine().with_core([this](WorkerCore& /*core*/) {
-    std::vector<uint64_t> blocks;
-    if (holding_->let_go || holding_->tenancy->session.lost()) return blocks;
+  std::vector<uint64_t> blocks;
+  blocks.reserve(block_count());
+  engine().with_core([&](WorkerCore& /*core*/) {
+    if (holding_->let_go || holding_->tenancy->session.lost()) return;
     holding_->for_each_held([&](const worker::TableEntry& entry) {
       blocks.push_back(holding_->tenancy->session.pool_block(entry.block));
     });
-    return blocks;
   });
+  return blocks;
 }
 
 Permit Claim::permit(size_t index) const {
@@ -111,11 +113,11 @@ void Claim::read(uint64_t offset, std::span<const worker::Target> parts, Timeout
 }
 
 bool Claim::release(Timeout timeout) {
-  return holding_ && !engine().inert() && engine().block<bool>(timeout, releasing(holding_)).value();
+  return holding_ && !engine().inert() && engine().block<bool>(timeout, releasing(holding_), kLetsGo).value();
 }
 
 uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout) {
-  return engine().block<uint64_t>(timeout, releasing(holding_, blocks)).value();
+  return engine().block<uint64_t>(timeout, releasing(holding_, blocks), kLetsGo).value();
 }
 
 void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout lifetime) {
@@ -123,6 +125,7 @@ void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout
 }
 
 void Claim::keep() {
+  const library::OnShortage rule(library::OnShortage::kRetry);  // to throw would lose a hand-over
   bool kept = false;
   bool frees_rest = false;
   engine().prompt([&](WorkerCore& core) {
@@ -149,11 +152,12 @@ void Claim::put_back() {
     done(std::monostate());
     return worker::Cancel();
   };
-  engine().start<std::monostate>(kDefaultTimeout, begin, [](const Result<>&) {});
+  engine().start<std::monostate>(
+      kDefaultTimeout, begin, [](const Result<>&) {}, kLetsGo);
 }
 
 void Claim::release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done, Timeout timeout) {
-  engine().start<uint64_t>(timeout, releasing(holding_, blocks), std::move(done));
+  engine().start<uint64_t>(timeout, releasing(holding_, blocks), std::move(done), kLetsGo);
 }
 
 void Claim::give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout,
@@ -182,7 +186,7 @@ void Claim::read_async(uint64_t offset, std::span<const worker::Target> parts, C
 void Claim::release_async(Callback<bool> done, Timeout timeout) {
   if (!holding_ || engine().inert())
     return library::run_callback_unnested([done = std::move(done)] { done(false); });
-  engine().start<bool>(timeout, releasing(holding_), std::move(done));
+  engine().start<bool>(timeout, releasing(holding_), std::move(done), kLetsGo);
 }
 
 }  // namespace tenure

@@ -39,7 +39,7 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
     const auto step = [insert = insert_](WorkerCore& core, Timeout left, worker::Done<Insert::Answers> done) {
       return insert->step(core, left, std::move(done));
     };
-    while (!settle(engine_->block<Insert::Answers>(make_room(), step))) continue;
+    while (!settle(engine_->block<Insert::Answers>(make_room(), step, results_.value().size()))) continue;
     return std::move(results_.value());
   }
 
@@ -61,7 +61,7 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
         done(unavailable("evict threw"));
       }
     };
-    engine_->start<Insert::Answers>(make_room(), step, std::move(finish));
+    engine_->start<Insert::Answers>(make_room(), step, std::move(finish), results_.value().size());
   }
   std::function<void()> stopping() {
     return [weak = weak_from_this()] {
@@ -101,6 +101,7 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
 
   // True once every claim has its last answer.
   bool settle(Result<Insert::Answers> answers) {
+    const library::OnShortage rule(library::OnShortage::kRetry);  // a Handle must not be lost
     if (!answers.ok()) {
       // The insert is not asked: a step that was abandoned may still begin.
       for (Result<Claim>& result : results_.value()) {
@@ -134,7 +135,9 @@ Claim Worker::claim(ClaimRequest request, const Evict& evict, Timeout timeout) {
 
 Claims Worker::claim_many(std::span<const ClaimRequest> requests, const Evict& evict, Timeout timeout) {
   if (evict) return Inserting(engine_, requests, std::cref(evict), timeout).run();
-  return std::move(engine_->to_claims(engine_->block<worker::Outcomes>(timeout, claiming(requests))).value());
+  return std::move(
+      engine_->to_claims(engine_->block<worker::Outcomes>(timeout, claiming(requests), requests.size()))
+          .value());
 }
 
 void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout,
@@ -161,9 +164,11 @@ void Worker::claim_many_async(std::span<const ClaimRequest> requests, Evict evic
     return inserting->start(std::move(done), std::move(executor));
   }
   const worker::Cancel cancel = engine_->start<worker::Outcomes>(
-      timeout, claiming(requests), [engine = engine_, done = std::move(done)](Result<worker::Outcomes> all) {
+      timeout, claiming(requests),
+      [engine = engine_, done = std::move(done)](Result<worker::Outcomes> all) {
         done(engine->to_claims(std::move(all)));
-      });
+      },
+      requests.size());
   if (stop != nullptr) *stop = engine_->stopping(cancel);
 }
 

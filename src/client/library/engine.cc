@@ -17,9 +17,11 @@ Engine::Engine(const ConnectOptions& options)
     : interrupted_(options.interrupted), core_(shared_loop_.loop, options.cache) {}
 
 std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
+  if (!admits(1)) worker::out_of_memory().raise();
   // A forked child leaks it, because closing the epoll set that they share would stop the parent's events.
   std::shared_ptr<Engine> engine(new Engine(options), [](Engine* self) {
     const CancellationHeldOff held_off;
+    const OnShortage rule(OnShortage::kRetry);
     if (!self->inert()) delete self;
   });
   const Inside inside(*engine);
@@ -142,6 +144,7 @@ Engine::Wait Engine::perform(SharedLoop::BlockingCall& call) {
   for (bool done = shared_loop_.perform(call, next_interrupt_check()); !done;
        done = shared_loop_.wait(call, next_interrupt_check())) {
     try {
+      const OnShortage programs(OnShortage::kThrow);
       const bool interrupted = interrupted_();
       check_process();  // a signal handler may have forked
       if (interrupted) return {.done = false};
@@ -159,6 +162,7 @@ Result<Claim> Engine::to_claim(Result<worker::Handle> result) {
 
 Result<std::vector<Result<Claim>>> Engine::to_claims(Result<worker::Outcomes> result) {
   if (!result.ok()) return result.error();
+  const OnShortage rule(OnShortage::kRetry);  // a Handle must not be lost
   std::vector<Result<Claim>> claims;
   claims.reserve(result.value().size());
   for (Result<worker::Handle>& outcome : result.value()) claims.push_back(to_claim(std::move(outcome)));
@@ -174,6 +178,7 @@ void Engine::cancel(const worker::Cancel& cancel) {
 }
 
 std::function<void()> Engine::stopping(const worker::Cancel& cancel) {
+  const OnShortage rule(OnShortage::kRetry);  // the call has begun
   return [weak = weak_from_this(), cancel] {
     if (const auto alive = weak.lock()) alive->cancel(cancel);
   };
@@ -221,7 +226,11 @@ void Engine::poll(Instant until) {
 void Engine::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
   const auto alive = shared_from_this();
   const Inside inside(*this);
-  shared_loop_.poll_for(begin, done, until);
+  const auto begin_outside = [&] {
+    const OnShortage callers(inside.rule.outer());
+    begin();
+  };
+  shared_loop_.poll_for(begin_outside, done, until);
 }
 
 void Engine::count(const std::string& name, uint64_t amount) {

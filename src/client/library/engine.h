@@ -7,11 +7,17 @@
 #include "client/agent_link/agent_link.h"
 #include "client/library/cancellation.h"
 #include "client/library/shared_loop.h"
+#include "client/worker/front/headroom.h"
 #include "client/worker/worker_core.h"
 #include "core/base/owning_process.h"
 #include "tenure/tenure.h"
 
 namespace tenure::library {
+
+using worker::OnShortage;
+
+// In place of the number of calls that one stands for: it lets go, and so needs no new headroom.
+inline constexpr size_t kLetsGo = 0;
 
 class Engine : public std::enable_shared_from_this<Engine> {
  public:
@@ -27,7 +33,8 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // `begin(core, time_left, done)` starts the operation, perhaps on another thread. It returns a Cancel
   // unless the operation may simply be left to finish.
   template <typename T, typename Begin>
-  Result<T> block(Timeout timeout, Begin begin) {
+  Result<T> block(Timeout timeout, Begin begin, size_t calls = 1) {
+    if (!admits(calls)) return worker::out_of_memory();
     const Inside inside(*this);
     // Nothing that another thread writes is on this stack, which `interrupted` may swap for a greenlet's.
     const auto flag = std::make_unique<CallerFlag>();
@@ -51,7 +58,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   }
 
   template <typename T, typename Begin, typename Finish>
-  worker::Cancel start(Timeout timeout, Begin begin, Finish finish) {
+  worker::Cancel start(Timeout timeout, Begin begin, Finish finish, size_t calls = 1) {
     struct Started : Recycled {
       Finish finish;
       std::optional<Result<T>> result;
@@ -64,13 +71,20 @@ class Engine : public std::enable_shared_from_this<Engine> {
     const Timeout left = lock_within(timeout);
     const MutexLock lock(shared_loop_.mutex, std::adopt_lock);
     if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
+    std::optional<Error> refusal;
+    if (!admits(calls, shared_loop_.callbacks_expected())) {
+      const OnShortage callers(inside.rule.outer());  // so that refusals do not use up the headroom
+      refusal = worker::out_of_memory();
+    }
     core_.attend();
-    worker::Cancel cancel = begin(core_, left, [this, started = owned.get()](Result<T> result) {
+    worker::Done<T> done = [this, started = owned.get()](Result<T> result) {
       shared_loop_.mutex.assume_held();
       started->result.emplace(std::move(result));
       shared_loop_.post_callback(
           [due = std::unique_ptr<Started>(started)] { due->finish(std::move(*due->result)); });
-    });
+    };
+    worker::Cancel cancel =
+        refusal ? worker::fail(done, std::move(*refusal)) : begin(core_, left, std::move(done));
     std::ignore = owned.release();  // nothing was thrown, so the core will answer, and that takes it over
     shared_loop_.expect_callback();
     shared_loop_.dispatch();
@@ -136,6 +150,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // A thread is inside a call. It throws in a forked child.
   struct Inside : CancellationHeldOff {
     explicit Inside(const Engine& engine) { engine.check_process(); }
+    const OnShortage rule{OnShortage::kRetry};
   };
 
   // How a caller's wait ended. If the call is not done, the program's `interrupted` said true or threw.
@@ -215,6 +230,12 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // A timeout that has run out must not become 0, which asks an accept to look once.
   static Timeout time_left(Timeout timeout, Duration spent) {
     return std::max<Timeout>(timeout - spent, std::min<Timeout>(timeout, 1ns));
+  }
+
+  static bool admits(size_t calls, size_t under_way = 0) {
+    if (calls == kLetsGo) worker::need_some_headroom();
+    return calls == kLetsGo ||
+           worker::keep_headroom_for_calls(std::min<size_t>(calls, kMostClaimsAtOnce) + under_way);
   }
 
   explicit Engine(const ConnectOptions& options);

@@ -102,7 +102,7 @@ void Reserve::close(Timeout timeout) {
                                    : done(std::monostate());
     return worker::Cancel();
   };
-  worker().engine_->block<std::monostate>(timeout, begin).value();
+  worker().engine_->block<std::monostate>(timeout, begin, library::kLetsGo).value();
 }
 
 }  // namespace tenure

@@ -5,7 +5,9 @@
 
 #include <climits>
 #include <csignal>
+#include <future>
 
+#include "client/worker/front/headroom.h"
 #include "core/base/prefetch.h"
 #include "core/net/spinner.h"
 
@@ -46,7 +48,14 @@ void SharedLoop::start_background(std::shared_ptr<void> owner) {
   const MutexLock lock(mutex);
   // The program's signals are for its own threads.
   const SignalsHeldOff held_off;
-  background_ = std::thread([this, owner = std::move(owner)] { run_background(); });
+  std::promise<void> prepared;  // it must have its thread-local memory before the program can use up the rest
+  const std::future<void> ready = prepared.get_future();
+  background_ = std::thread([this, owner = std::move(owner), prepared = std::move(prepared)]() mutable {
+    const worker::OnShortage rule(worker::OnShortage::kRetry);
+    prepared.set_value();
+    run_background();
+  });
+  ready.wait();
 }
 
 void SharedLoop::stop() {

@@ -66,6 +66,7 @@ class SharedLoop {
   Duration lock_to_start() ABSL_EXCLUSIVE_LOCK_FUNCTION(mutex);
   // An asynchronous call has begun, and later its callback is due, to run with no lock held.
   void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { ++callbacks_expected_; }
+  size_t callbacks_expected() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { return callbacks_expected_; }
   void post_callback(UserCallback callback) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     callbacks_.push_back(std::move(callback));
     loop.hurry();
@@ -101,8 +102,6 @@ class SharedLoop {
   void mark_finished_done() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void begin_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // `levels` is how many callbacks this thread may be inside once it runs more. With 0 it runs none.
-  // An allocation that fails in the middle of a step ends the process, since the worker could not go on
-  // safely.
   void turn(Instant until, unsigned levels = 1) noexcept ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   bool may_run_callbacks(unsigned levels = 1) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     return !callbacks_.empty() && callback_depth() < levels &&

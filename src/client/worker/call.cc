@@ -12,6 +12,9 @@ Error fenced(FenceCause cause) {
 Error not_held() { return {Failure::kNotOwner, "those blocks were released or given away"}; }
 Error worker_closed() { return unavailable("the worker is closed"); }
 Error interrupted() { return unavailable("interrupted"); }
+Error out_of_memory() {
+  return unavailable("this process cannot map memory for that call; free some, or raise its limit");
+}
 Error timed_out(Status obstacle) { return unavailable(fmt::format("timed out: {}", explain(obstacle))); }
 
 void check_blocks(BlockCount blocks, std::string_view what) {

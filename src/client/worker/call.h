@@ -16,6 +16,7 @@ Error fenced(FenceCause cause);
 Error not_held();
 Error worker_closed();
 Error interrupted();
+Error out_of_memory();
 Error timed_out(Status obstacle);
 Error error_for(Status status, FenceCause cause);
 // Throws std::invalid_argument unless a claim could be of that size.

@@ -2,6 +2,8 @@
 // it hands out, so it is still in cache, and no neighbour is touched to merge it as malloc would.
 #pragma once
 
+#include <pthread.h>
+
 #include <array>
 #include <cstddef>
 #include <memory>
@@ -23,8 +25,7 @@ class Recycler {
   static void give(void* memory, size_t bytes) {
     if (bytes > kLargest || piles().of(bytes).count >= kMostKept) return ::operator delete(memory);
     Pile& pile = piles().of(bytes);
-    if (pile.count++ == 0) [[maybe_unused]]
-      static thread_local const Sweeper sweeper;
+    if (pile.count++ == 0 && !piles().will_be_swept) sweep_at_thread_exit();
     pile.top = new (memory) Spare{pile.top};
   }
 
@@ -47,6 +48,7 @@ class Recycler {
   struct Piles {
     Pile& of(size_t bytes) { return by_size[(bytes + kStep - 1) / kStep]; }
     std::array<Pile, kLargest / kStep + 1> by_size;
+    bool will_be_swept = false;
   };
   static Piles& piles() {
     static constinit thread_local Piles piles;
@@ -54,14 +56,17 @@ class Recycler {
   }
 
   // Empties a thread's piles as it ends, and leaves them looking full for its remaining destructors.
-  struct Sweeper {
-    ~Sweeper() {
-      for (Pile& pile : piles().by_size) {
+  // A thread_local's destructor would do, but the C library aborts if it has no memory to register one.
+  [[gnu::noinline]] static void sweep_at_thread_exit() {
+    static pthread_key_t key;
+    static const int error = pthread_key_create(&key, [](void* own) {
+      for (Pile& pile : static_cast<Piles*>(own)->by_size) {
         while (pile.top != nullptr) ::operator delete(std::exchange(pile.top, pile.top->next));
         pile.count = kMostKept;
       }
-    }
-  };
+    });
+    piles().will_be_swept = error == 0 && pthread_setspecific(key, &piles()) == 0;
+  }
 };
 
 // A base for classes, and for coroutines' promises.

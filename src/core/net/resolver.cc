@@ -15,7 +15,7 @@ constexpr Duration kFreshFor = 1s;
 std::vector<SocketAddress> resolve_or_none(const std::string& address) {
   try {
     return resolve(address);
-  } catch (const std::runtime_error&) {
+  } catch (const std::exception&) {
     return {};
   }
 }

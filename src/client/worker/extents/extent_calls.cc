@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/worker/front/headroom.h"
+
 namespace tenure::worker {
 namespace {
 
@@ -385,6 +387,8 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
         "the hand-over under the tag \"{}\" has {} blocks and is taken whole, so accept that many or "
         "more; it still stands",
         accepting->tag, first->terms.count)));
+  } else if (!keep_headroom_for_blocks(router_.held() + first->terms.count)) {
+    accepting->call.answer(out_of_memory());
   } else {
     take(accepting, place, *first);
   }

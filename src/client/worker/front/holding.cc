@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/worker/front/headroom.h"
 #include "client/worker/middle/raw_store.h"
 
 namespace tenure::worker {
@@ -70,7 +71,7 @@ bool HoldingLedger::map_ahead(size_t count) {
 Holding& HoldingLedger::take_spare() {
   if (spare_.empty()) {
     if (slabs_.empty() || slabs_.back()->made == HoldingSlab::kCapacity) {
-      if (ahead_.empty()) ahead_.emplace_back(HoldingSlab::kBytes);
+      while (!map_ahead(1)) await_memory();
       slabs_.push_back(std::make_unique<HoldingSlab>(*this, std::move(ahead_.back())));
       ahead_.pop_back();
       ++empty_slabs_;

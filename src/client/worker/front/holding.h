@@ -143,10 +143,9 @@ class HoldingLedger {
   // Blank holdings, for the stock to fill in and to empty again on its callers' threads.
   std::vector<Holding*> lend_blanks(size_t count);
   static void return_blanks(std::span<Holding* const> blanks);
-  // Makes a blank one a detached Handle.
+  // Makes a blank one a detached Handle. REQUIRES: it has as many entries.
   void fill(Holding& blank, const std::shared_ptr<DeviceTenancy>& tenancy,
             std::span<const TableEntry> entries) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock) {
-    if (blank.entries.size() != entries.size()) blank.entries.resize(entries.size());
     std::ranges::copy(entries, blank.entries.data());
     if (blank.tenancy != tenancy) blank.tenancy = tenancy;
     publish(blank);

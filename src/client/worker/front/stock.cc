@@ -1,5 +1,7 @@
 #include "client/worker/front/stock.h"
 
+#include "client/worker/front/headroom.h"
+
 namespace tenure::worker {
 
 Stock::~Stock() { HoldingLedger::return_blanks(blanks_); }
@@ -18,6 +20,8 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
   Taken taken;
   if (fullest != nullptr) {
     taken.holding = blanks_.back();
+    // It may throw, so it comes before any change.
+    if (taken.holding->entries.size() != blocks) taken.holding->entries.resize(blocks);
     blanks_.pop_back();
     ledger_.fill(*taken.holding, fullest->tenancy, fullest->entries.pop(blocks));
     ++news_.takes;
@@ -52,13 +56,13 @@ Stock::Duty Stock::drop(Drop drop) {
   const bool needs_blank = blanks_.size() < 2 * terms_.largest_take;
   if (shelf == shelves_.end() || !needs_blank || drop.keeps_handle || !ledger_.try_to_empty(holding)) {
     holding.condemned = true;
-    drops_.push_back(drop);
+    surely([&] { drops_.push_back(drop); });
     // A library that has closed collects nothing more, so its drops must not keep it alive.
     return {announce(first || drops_.size() == kMostDrops),
             drop.keeps_handle ? nullptr : std::move(holding.library)};
   }
-  for (const TableEntry& entry : holding.entries) shelf->dropped.push_back(entry);
-  blanks_.push_back(&holding);
+  for (const TableEntry& entry : holding.entries) surely([&] { shelf->dropped.push_back(entry); });
+  surely([&] { blanks_.push_back(&holding); });
   ++news_.drops;
   drop.evicted ? void(news_.evicts = true) : void(news_.let_go += holding.entries.size());
   return {announce(first), first ? holding.library : nullptr};

@@ -98,6 +98,7 @@ class Claimer final : private OpenOrder::Book {
   WorkerTally& tally_;
   Jobs& jobs_;
   OpenOrder::List open_;
+  BlockCount ordered_ = 0;  // by those that are open
   uint64_t orders_ = 0;
   uint64_t grants_ = 0;
   std::array<Stretch, kMaxDevices> own_runs_{};  // the longest that was granted, unless it has ended since
