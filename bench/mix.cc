@@ -103,7 +103,7 @@ class Mix : public Load {
     // writes.
     const Kind& kind = workload_.kinds[wish.kind];
     if (!running_ || !kind.replaces() || !kind.read_back || !wish.stamped || claims.empty()) return;
-    if (kind.reads > 0 || random_.below(kInsertsPerCheck) != 0) return;
+    if (random_.below(kInsertsPerCheck) != 0) return;
     const ClaimId other = claims[random_.below(claims.size())];
     if (holdings_.share_device(id, other)) holdings_.check_stamp(other);
   }

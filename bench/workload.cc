@@ -117,7 +117,7 @@ Kind read_kind(const Toml& table, const Workload& workload) {
             .pinned = table["pinned"].number(0, 1, 0),
             .touch_share = table["touch_share"].number(0, 1, touches_all ? 1 : 0),
             .touches_all = touches_all,
-            .read_back = table["read_back"].boolean(true),
+            .read_back = table["read_back"].boolean(reads == 0),
             .when_refused = pick<WhenRefused>(table["when_refused"], kWhenRefused, "give-up"),
             .answers_requests = table["answers_requests"].boolean(false),
             .reads = reads,

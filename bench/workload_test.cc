@@ -84,6 +84,7 @@ TEST_F(WorkloadFile, EveryKey) {
 TEST_F(WorkloadFile, AKindWithReadsIsWrittenWhole) {
   const Kind kind = load(kRack + kClaim + "reads = 10\n" + kPhase).kinds.at(0);
   EXPECT_THAT(std::tie(kind.reads, kind.touches_all, kind.touch_share), testing::FieldsAre(10, true, 1));
+  EXPECT_FALSE(kind.read_back);
 }
 
 TEST_F(WorkloadFile, AsAnEditorOnWindowsSavesIt) {
