@@ -23,6 +23,7 @@ QUICK = {
     "twins": ["DIALS=5", "DIALS=4 AGENT=1"],
     "rollback": ["MARKS=6"],
     "witness": ["CALLS=6"],
+    "late": ["CALLS=3", "CALLS=3 OLD=1"],
     "leaps": ["CHANGES=8"],
 }
 LONG = {
@@ -38,6 +39,7 @@ LONG = {
     "twins": ["DIALS=6", "DIALS=5 AGENT=1"],
     "rollback": ["MARKS=7"],
     "witness": ["CALLS=8"],
+    "late": ["CALLS=4", "CALLS=5 OLD=1"],
     "leaps": ["CHANGES=14"],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.

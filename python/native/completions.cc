@@ -11,6 +11,7 @@
 
 #include "binding.h"
 #include "client/worker/front/headroom.h"
+#include "core/base/owning_process.h"
 #include "core/protocol/wire.h"
 #include "evict.h"
 #include "many.h"
@@ -111,7 +112,7 @@ class Completions {
 
   // It waits only for the calls that use the program's buffers. In a forked child no callback will ever run.
   ~Completions() {
-    if (getpid() != process_) return;
+    if (!process_.is_this()) return;
     std::unordered_set<uint64_t> borrowing;
     for (auto& [serial, call] : calls_) {
       if (call.borrows_memory()) borrowing.insert(serial);
@@ -250,7 +251,7 @@ class Completions {
     return call.result;
   }
 
-  const pid_t process_ = getpid();
+  const OwningProcess process_;
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::unordered_map<uint64_t, PendingCall> calls_;  // guarded by the GIL
   uint64_t last_serial_ = 0;

@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from faults import claim_when_free, dead, paused, settles_at
-from harness import wait_until
+from harness import is_kept, kept_claim, wait_until
 from snapshots import Snapshot, lost_past
 
 
@@ -52,6 +52,47 @@ def test_a_release_from_the_lost_past_does_not_leak_while_its_worker_is_idle(poo
         assert claim.release()
     pool.wait_attached()
     settles_at(pool, 0)
+
+
+@pytest.mark.parametrize("fate", ["ends", "sleeps", "ends with its agent", "has a successor"])
+def test_a_holder_reads_nothing_once_a_siblings_store_is_lost(pool, fate):
+    claim, sibling = kept_claim(pool.connect(0)), pool.spawn_worker(0)
+    permit, bystander = claim.permit(), kept_claim(pool.connect(1))
+    assert sibling.load(0, 4, permit=permit) == b"kept"  # a later connection would bring it a mark
+    with lost_past(pool):
+        sibling.store(0, b"new", permit=permit)
+        if fate == "ends with its agent":
+            pool.agents[0].kill()
+        sibling.pause() if fate == "sleeps" else sibling.kill()
+        if fate == "has a successor":
+            wait_until(lambda: joins_and_leaves(pool) == 1)
+    with pytest.raises(tenure.Fenced) as fenced:
+        claim.read(0, 3, timeout=60)
+    assert fenced.value.cause == "device-lost"
+    assert is_kept(bystander)
+
+
+def joins_and_leaves(pool):
+    with pool.connect(0) as worker:
+        return worker.slot
+
+
+def test_after_a_restart_a_hosts_workers_wait_for_its_agent_and_keep_their_claims(pool):
+    claim, bystander = kept_claim(pool.connect(0)), kept_claim(pool.connect(1))
+    sibling = pool.spawn_worker(0)
+    kept_claim(sibling)
+    with dead(pool.agents[0]):
+        sibling.kill()
+        pool.devices[0].restart()
+        assert is_kept(bystander)
+
+        def blames_the_agent():
+            with pytest.raises(tenure.Unavailable) as error:
+                claim.read(0, 4, timeout=0.5)
+            return "waits for this host's agent" in str(error.value)
+
+        wait_until(blames_the_agent)
+    assert is_kept(claim)
 
 
 def test_a_worker_that_met_other_memory_for_a_moment_rejoins_and_leaks_nothing(pool):

@@ -29,6 +29,6 @@ struct Features {
 };
 
 // What this build offers.
-inline constexpr Features kOwnFeatures = Features();
+inline constexpr Features kOwnFeatures = Features().with(Feature::kWitnesses);
 
 }  // namespace tenure

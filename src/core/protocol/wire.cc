@@ -53,6 +53,8 @@ constexpr auto kStatuses = std::to_array<Wording>({
      "the device at that address has another index or other block numbers; give every machine the same "
      "cluster.toml, and restart the devices whose part of it has changed"},
     {"draining", "the device is being drained"},
+    {"agent-awaited",
+     "the device has restarted, and waits for this host's agent; is `tenure agent` running?"},
 });
 
 constexpr auto kCauses = std::to_array<Wording>({
@@ -68,7 +70,7 @@ constexpr auto kCauses = std::to_array<Wording>({
     {"copied", "another machine used its head, as when a host is cloned"},
 });
 
-static_assert(kStatuses.size() == raw(Status::kDraining) + 1 &&
+static_assert(kStatuses.size() == raw(Status::kAgentAwaited) + 1 &&
               kCauses.size() == raw(FenceCause::kCopied) + 1);
 
 // The values come off the wire and out of logs, so any may turn up.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/system.h"
+#include "core/protocol/testimony.h"
 #include "device/memory/testing.h"
 #include "device/memory/testing_image.h"
 
@@ -270,6 +271,88 @@ TEST_F(LostAnswers, AreNotSeenInARestartOrInACountThatWraps) {
   ask(worker_);
   ask(worker_);
   EXPECT_EQ(redial(worker_).status, Status::kOk);
+}
+
+// The same worker, with an agent that shows its file.
+class Testifying : public LostAnswers {
+ protected:
+  Testifying() {
+    file_.begin(worker_.identity);
+    testify();
+  }
+  Status testify() {
+    for (const Party* party : {&worker_, &bulk_}) {
+      const Purpose purpose = party->identity.purpose;
+      file_.note(purpose, {party->greeting.last.token, answers_.at(raw(purpose))});
+    }
+    return rig_.connect(agent_.identity).send(Op::kTestify, bytes_of(file_.read())).status();
+  }
+
+  Testimony file_;
+};
+
+TEST_F(Testifying, AfterARestartWorkersAndSlotsWaitForItAndLoseNothing) {
+  ask(worker_);
+  ask(bulk_, false);
+  rig_.open(later());
+  EXPECT_EQ(redial(worker_).status, Status::kBroken);
+  now_ += 1min;
+  EXPECT_EQ(redial(worker_).status, Status::kAgentAwaited);
+  const Client agent = rig_.connect(agent_.identity);
+  const SlotCommand next{Epoch{1}, Slot{1}};
+  EXPECT_EQ(agent.send(Op::kOpenSlot, bytes_of(next)).status(), Status::kAgentAwaited);
+  ASSERT_EQ(testify(), Status::kOk);
+  EXPECT_EQ(redial(worker_).status, Status::kOk);
+  EXPECT_EQ(agent.send(Op::kOpenSlot, bytes_of(next)).status(), Status::kOk);
+}
+
+TEST_F(Testifying, NobodyWaitsForAnAgentThatCannot) {
+  rig_.open(later());
+  rig_.device->admit(Lane{}, agent_.identity, later(), {.features = {}});
+  EXPECT_EQ(redial(worker_).status, Status::kOk);
+}
+
+TEST_F(Testifying, ALostAnswerEndsTheIncarnationThoughItsSlotHasBeenFencedSince) {
+  const Image copy(rig_.options.memory);
+  ask(bulk_);
+  put_back(copy);
+  Rig::fence_slot(rig_.connect(agent_.identity), worker_.link);
+  EXPECT_EQ(testify(), Status::kFenced);
+  EXPECT_EQ(rig_.record(0).cause, raw(FenceCause::kDeviceLost));
+}
+
+TEST_F(Testifying, ALostLinkShowsThoughTheCopysCountIsAsHigh) {
+  ask(bulk_, false);
+  const Image copy(rig_.options.memory);
+  redial(bulk_);
+  ask(bulk_);
+  put_back(copy);
+  EXPECT_EQ(testify(), Status::kFenced);
+}
+
+TEST_F(Testifying, ALostFenceIsMadeAgain) {
+  file_.note_fence();
+  EXPECT_EQ(testify(), Status::kFenced);
+}
+
+TEST_F(Testifying, ALostEpochEndsTheIncarnationAndAnEarlierOneDoesNot) {
+  ask(worker_);
+  const Client agent = rig_.connect(agent_.identity);
+  Rig::fence_slot(agent, worker_.link);
+  file_.note_fence();
+  EXPECT_EQ(testify(), Status::kOk);
+  const Image copy(rig_.options.memory);
+  const Identity next = rig_.join(agent).identity();
+  EXPECT_EQ(testify(), Status::kOk);
+  put_back(copy);
+  file_.begin(next);
+  EXPECT_EQ(testify(), Status::kFenced);
+}
+
+TEST_F(Testifying, IsForAgentsAndForSlotsThatExist) {
+  EXPECT_EQ(worker_.link.send(Op::kTestify, bytes_of(file_)).status(), Status::kDenied);
+  file_.slot = kMaxSlots;
+  EXPECT_EQ(testify(), Status::kBadRequest);
 }
 
 class Rollback : public Copies {

@@ -1,6 +1,7 @@
 // Who is let in, and whether a session still stands when its request arrives.
 #pragma once
 
+#include "core/protocol/testimony.h"
 #include "device/memory/lanes.h"
 #include "device/memory/memory.h"
 
@@ -18,6 +19,9 @@ class Gate {
   // kFenced: it is a twin, or has had answers that the memory has lost. The caller must fence its
   // incarnation.
   Admission admit(const Identity& identity, const Hail& hail);
+  // kMismatch: the memory has lost something that the agent's workers were told. The caller must fence its
+  // incarnation.
+  GateVerdict hear(const Session& agent, std::span<const Testimony> testimonies);
   DeviceId device_id() const { return get(memory_.superblock().info.id); }
 
   // kOk stays true to the end of the caller's section, as far as any fence or newer session can tell.
@@ -41,10 +45,13 @@ class Gate {
     return memory_.tokens(worker.head).answers[raw(worker.slot)][raw(purpose)];
   }
   bool has_lost_answers(const Identity& worker, const Greeting& greeting) const;
+  bool has_lost(const Identity& agent, const Testimony& testimony) const;
+  bool awaits_agent(const Identity& who) const;
 
   Memory& memory_;
   Lanes& lanes_;
   SparseArray<uint64_t> serials_{kMaxHeads * kParties * kPurposes};
+  std::array<Incarnation, kMaxHeads> heard_{};  // for which each head's agent has testified since this start
   alignas(kLineBytes) std::mutex admitting_;
   uint64_t sessions_ = 0;
 };

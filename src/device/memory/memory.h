@@ -88,6 +88,7 @@ struct alignas(kPageBytes) HeadTokens {
   uint32_t slots_that_may_live;  // a bit for each, from its last fence
   uint64_t slots_lease;          // as one of `leases`, for those slots
   Incarnation keyed;             // not the live one, if a server of an earlier version let that attach
+  Incarnation testified;         // its agent testifies, so its workers wait for that after a start
 };
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.

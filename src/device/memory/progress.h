@@ -24,7 +24,8 @@ class Progress {
   void judge(const ProgressMark& shown, std::optional<Head> beating);
   // Whether the device has only just started, and too few agents have yet shown a mark.
   bool is_in_doubt(DeviceTime now) const { return now < get(header_.in_doubt_until); }
-  // Workers do not wait where no agent has had a mark, as when all are of version 0.2.0.
+  bool has_just_started(DeviceTime now) const { return now < get(header_.restart); }
+  // Workers do not wait where no agent has had a mark, since none could end the doubt.
   bool holds_up_workers(DeviceTime now) const { return had_marked_beats_ && is_in_doubt(now); }
 
  private:
