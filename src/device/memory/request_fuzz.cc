@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/protocol/sweep.h"
+#include "core/protocol/testimony.h"
 #include "device/memory/testing.h"
 
 namespace tenure::device {
@@ -96,6 +97,11 @@ class Fuzzer : public Rig {
     for (uint64_t entries = small(4); entries > 0; --entries) {
       if (op == Op::kLoad) add(range());
       if (op == Op::kCas) add(cas());
+      if (op == Op::kTestify) {
+        add(Testimony{.tenancy = {Epoch{number()}, static_cast<Standing>(small(3))},
+                      .slot = number(),
+                      .channels = {{{.answers = number()}}}});
+      }
     }
     if (op == Op::kStore) {
       const Range stored = range();
