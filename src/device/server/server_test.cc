@@ -20,10 +20,10 @@ struct Order {
 class Scripted : public Echo {
  public:
   device::Admission admit(device::Lane /*lane*/, const Identity& identity, DeviceTime /*now*/,
-                          const device::Hail& /*hail*/) override {
+                          const device::Hail& hail) override {
     ++admissions;
     if (identity.head == kBanned) return {.status = Status::kBanned, .cause = FenceCause::kBan};
-    return {.session = {identity}};
+    return {.session = {.identity = identity, .features = hail.features}};
   }
 
   DeviceTime execute(device::Lane /*lane*/, const device::Session& session, Op op, ByteView payload,
