@@ -131,6 +131,14 @@ def test_the_fence_of_a_removed_host_is_not_laid_to_its_heads_next_host(configur
     assert [fence.get("host") for fence in fences] == [None, "brand-new"]
 
 
+def test_a_removed_devices_log_does_not_lay_an_old_fence_to_the_heads_next_host(configure):
+    cluster = configure(devices=2).up()
+    for command in ("fence 0", "fence 1", "device remove 1", "host remove 1 --force", "host add brand-new"):
+        cluster.tenure(*command.split())
+    fences = map(json.loads, cluster.tenure("events", "--device", 1, "--json").stdout.splitlines())
+    assert {fence.get("host") for fence in fences} == {"host-0", None}
+
+
 def logs_a_rejection(cluster):
     worker = cluster.connect(0)
 

@@ -43,7 +43,7 @@ Blocks blocks_of(const Record& record, const Source& source) {
   return changes_words ? within(source.layout.table.start, sizeof(Word)) : Blocks{};
 }
 
-Search::Coverage Search::add(DeviceIndex index, const Place& place) {
+Search::Coverage Search::add(DeviceIndex index, const Place& place, bool is_removed) {
   Reader traffic(place);
   Coverage coverage{.caught_up = traffic.catch_up(traffic.now())};
   const DeviceInfo& device = traffic.device();
@@ -81,6 +81,12 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place) {
                                ? event.length > std::exchange(floors[head], event.length)
                                : event.op == Op::kFence && event.cause == FenceCause::kKeyRevoked;
       if (revokes) source.revocations[head] = event;
+    }
+  }
+  // A head may have passed to another machine since the device stopped or left the pool.
+  if (generations_ && (is_removed || !traffic.has_writer())) {
+    for (const auto& [head, generation] : generations_()) {
+      if (floors[head] < generation) source.hosts.at(raw(head)).clear();
     }
   }
   streams_.splice(streams_.end(), streams);

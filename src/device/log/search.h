@@ -1,6 +1,7 @@
 // Finds records in the logs of a pool's devices, in order of time.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 
@@ -63,11 +64,15 @@ class Search {
     std::optional<DeviceTime> kept_from;  // earlier records that the query wants have been overwritten
   };
 
-  explicit Search(const Query& query, std::vector<std::string> hosts = {})
-      : query_(query), hosts_(std::move(hosts)) {}
+  // Gives the generation of each head's present key. It is called only for a device that has stopped or is
+  // removed.
+  using Generations = std::function<std::map<Head, uint32_t>()>;
+
+  explicit Search(const Query& query, std::vector<std::string> hosts = {}, Generations generations = {})
+      : query_(query), hosts_(std::move(hosts)), generations_(std::move(generations)) {}
 
   // Throws if the log cannot be read.
-  Coverage add(DeviceIndex index, const Place& place);
+  Coverage add(DeviceIndex index, const Place& place, bool is_removed = false);
 
   // Valid until the next call.
   std::optional<Hit> next();
@@ -88,6 +93,7 @@ class Search {
 
   Query query_;
   std::vector<std::string> hosts_;
+  Generations generations_;
   std::list<Source> sources_;
   std::list<Stream> streams_;
 };

@@ -43,6 +43,20 @@ std::vector<std::string> names_by_head(const cluster::Config& config) {
   return names;
 }
 
+std::map<Head, uint32_t> key_generations(const cluster::Config& config) {
+  std::map<Head, uint32_t> generations;
+  for (const auto& [head, policy] : policy_if_known(config).heads)
+    generations[head] = policy.key_floor.value();
+  for (const cluster::HostConfig& host : config.hosts) {
+    try {
+      generations.try_emplace(host.head, config.key_generation(host.head).value_or(0));
+    } catch (const std::runtime_error&) {
+      continue;  // a saved log is read with no key
+    }
+  }
+  return generations;
+}
+
 }  // namespace
 
 void add_since(CLI::App& app, DeviceTime& since) {
@@ -90,13 +104,18 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
                      const log::Query& query, const std::function<bool(const log::Search::Hit&)>& visit) {
   Searched searched;
   const bool has_since = query.since != DeviceTime();
-  log::Search search(query, names_by_head(config));
+  std::optional<std::map<Head, uint32_t>> generations;
+  log::Search search(query, names_by_head(config), [&] {
+    if (!generations) generations = key_generations(config);
+    return *generations;
+  });
   for (const DeviceIndex device : devices) {
     for (const std::string& folder : log::logs_set_aside(config.devices[raw(device)].log)) {
       note(device, "not searched: the earlier log in " + folder);
     }
     try {
-      const log::Search::Coverage coverage = search.add(device, find_log(config, device));
+      const log::Search::Coverage coverage =
+          search.add(device, find_log(config, device), config.devices[raw(device)].removed);
       if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
       searched.whole &= coverage.caught_up;
       if (coverage.kept_from) {
