@@ -241,8 +241,7 @@ class LeakSearch {
 
 }  // namespace
 
-Findings check(const cluster::Config& config, Credential credential, CheckOptions options) {
-  net::Loop loop;
+Findings check(net::Loop& loop, const cluster::Config& config, Credential credential, CheckOptions options) {
   std::deque<control::ManagerPort> ports;
   for (const control::Site& site : control::sites_of(config)) {
     credential.identity.device_index = DeviceIndex{} + ports.size();

@@ -9,6 +9,7 @@
 #include <stop_token>
 
 #include "control/pool/replicas.h"
+#include "core/net/loop.h"
 #include "daemons/monitor/holdings.h"
 
 namespace tenure::monitor {
@@ -52,6 +53,6 @@ struct CheckOptions {
 };
 
 // Runs on a loop of its own. A host's credential will do if `options.only` is that host.
-Findings check(const cluster::Config& config, Credential credential, CheckOptions options);
+Findings check(net::Loop& loop, const cluster::Config& config, Credential credential, CheckOptions options);
 
 }  // namespace tenure::monitor

@@ -24,7 +24,9 @@ void PeriodicLeakCheck::inspect(const cluster::Config& config, const ManagersKey
                                 const std::stop_token& stop) {
   std::shared_ptr<const Findings> findings;
   try {
-    findings = std::make_shared<Findings>(check(config, control::operator_credential(key), {.stop = stop}));
+    net::Loop loop;
+    findings =
+        std::make_shared<Findings>(check(loop, config, control::operator_credential(key), {.stop = stop}));
   } catch (const std::system_error& error) {
     spdlog::warn("cannot look for leaks: {}", error.what());
   }

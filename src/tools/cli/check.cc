@@ -105,7 +105,9 @@ int check(const Common& common, const std::optional<std::string>& host) {
   const cluster::Config config = cluster::load_config(common.dir);
   monitor::CheckOptions options;
   if (host) options.only = config.host(*host).head;
-  const monitor::Findings findings = monitor::check(config, credential_for(config, options.only), options);
+  net::Loop loop;  // it knows why links failed, so it outlives the report
+  const monitor::Findings findings =
+      monitor::check(loop, config, credential_for(config, options.only), options);
   report(common, to_json(config, findings), to_text(config, findings));
   return findings.leaks.empty() && findings.complete() ? 0 : 1;
 }

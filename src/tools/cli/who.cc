@@ -91,8 +91,7 @@ BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const
   return history;
 }
 
-Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock block) {
-  net::Loop loop;
+Present present_of(net::Loop& loop, const cluster::Config& config, DeviceIndex device, PoolBlock block) {
   control::Operator pool(loop, config);
   control::ManagerPort& port = pool.port(device);
   Present present;
@@ -182,7 +181,8 @@ int who(const Common& common, const WhoOptions& options) {
   const cluster::Config config = cluster::load_config(common.dir);
   const PoolBlock block = *options.block;
   const DeviceIndex device = device_with(config, block);
-  Present present = present_of(config, device, block);
+  net::Loop loop;  // it knows why links failed, so it outlives the report
+  Present present = present_of(loop, config, device, block);
   const BlockHistory history = history_of(config, device, options);
   const bool may_have_left =
       present.fenced && !history.spells.empty() && history.spells.back().owner == present.owner;
