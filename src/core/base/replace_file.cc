@@ -64,8 +64,8 @@ void replace_file(const Path& path, std::string_view contents, NewFile if_new) {
     made = {old.st_mode & (S_IRWXU | S_IRWXG | if_new.mode), old.st_uid, old.st_gid};
   }
   const Path draft = fmt::format("{}.{}.new", real.string(), gettid());
-  unlink(draft.c_str());  // a crash may have left it
-  const Fd file(checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), what));
+  const Fd file(
+      checked(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600), what));
   try {
     copy_access_list(real, file, what);
     checked(fchmod(file.get(), made.mode), what);
