@@ -111,6 +111,65 @@ def test_a_new_host_is_not_given_the_last_ones_fence_and_a_long_name_fits_a_phon
     assert page.execute_script(holds) <= screen["width"]
 
 
+def test_a_new_host_is_not_given_an_old_fence_on_a_removed_device(view):
+    cluster, page = view(devices=2)
+    cluster.tenure("fence", 1)
+    shows(page, "#events", "host-1 on device 1 fenced")
+    for command in ("device remove 1", "host remove 1 --force", "host add brand-new"):
+        cluster.tenure(*command.split())
+    shows(page, "#hosts", "brand-new")
+    assert "head 1 on device 1 fenced" in text(page, "#events")
+    assert "brand-new" not in text(page, "#events")
+
+
+def test_a_picture_has_the_time_at_which_its_reading_began(configure):
+    cluster = configure(devices=2).start()
+    manager = wait_ready(address(cluster, "manager"))
+    cluster.devices[1].pause()
+    picture = get_json(manager, "/page.json")
+    assert picture["took_s"] > 0 and picture["now"] + picture["took_s"] <= time.time()
+
+
+def test_figures_that_were_read_long_ago_arrive_dimmed(view):
+    _, page = view()
+    page.execute_script("window.fetch = async () => ({json: async () => ({...data, took_s: 8})})")
+    shows(page, "#notice", "old")
+    assert page.execute_script("return document.body.className") == "stale"
+
+
+def test_a_host_over_its_quota_is_flagged_with_the_size_that_status_gives(view):
+    cluster, page = view()
+    claim = cluster.connect(0).claim(blocks=674)  # 1.316 GiB
+    cluster.tenure("quota", 0, "1GiB")
+    shows(page, "#hosts [data-head='0']", "1.32 GiB", "over its quota of 1 GiB")
+    assert "1.32 GiB" in cluster.tenure("status").stdout and claim.release()
+
+
+def test_a_long_name_wraps_on_a_wide_screen_and_the_legend_returns(view):
+    cluster, page = view()
+    cluster.tenure("host", "add", "n" * 63)
+    shows(page, "#hosts", "n" * 63)
+    assert page.execute_script(
+        "const box = byId('hosts').closest('.scroll'); return box.scrollWidth <= box.clientWidth"
+    )
+    point_at(page, 0)
+    shows(page, "#map-detail", "From block")
+    ActionChains(page).move_to_element(page.find_element("id", "totals")).perform()
+    shows(page, "#map-detail", "Grey is")
+
+
+def test_rejections_outlast_their_device_and_hosts_are_unknown_with_no_device(view):
+    cluster, page = view(devices=2)
+    with pytest.raises(tenure.NotOwner):
+        cluster.connect(0).load(1500 * tenure.BLOCK_SIZE, 1)
+    shows(page, "#events", "1 access rejected")
+    cluster.tenure("device", "remove", 1)
+    shows(page, "#daemons", "removed")
+    assert "Rejected accesses1" in text(page, "#totals")
+    silent = "data.status.unreachable = [0]; delete data.status.devices[0].free"
+    assert page.execute_script(REDRAW + "return byId('host-count').textContent", silent) == "unknown"
+
+
 def test_no_share_is_above_the_quota_and_a_banned_host_has_none(configure):
     cluster = configure(hosts=3).start()
     cluster.tenure("quota", 1, "512MiB")

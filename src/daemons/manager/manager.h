@@ -44,6 +44,7 @@ class Manager {
 
   // The latest poll of each device.
   std::vector<control::Heads> polls() const;
+  const control::Policy& policy() const { return policy_; }
   // What an operator must see to, or nothing.
   std::string problem() const;
 

@@ -11,12 +11,17 @@ void keep(std::deque<Event>& events, Event event) {
 
 }  // namespace
 
-void History::observe(std::span<const control::Heads> polls) {
+void History::observe(std::span<const control::Heads> polls, const control::Policy& policy) {
   devices.resize(polls.size());
   seen_.resize(polls.size());
   for (size_t index = 0; index < polls.size(); ++index) {
     devices[index].status = polls[index].status;
-    if (polls[index].ok()) observe_device(DeviceIndex{} + index, polls[index]);
+    if (!polls[index].ok()) continue;
+    observe_device(DeviceIndex{} + index, polls[index]);
+    std::vector<SeenHead>& heads = seen_[index].heads;
+    for (const auto& [head, its] : policy.heads) {
+      if (raw(head) < heads.size()) heads[raw(head)].key_floor = its.key_floor.value();
+    }
   }
 }
 
@@ -52,7 +57,7 @@ void History::observe_head(DeviceIndex device, Head head, const HeadRecord& reco
   const uint64_t counted = std::exchange(seen.fences, record.fences);
   if (record.fences > counted) devices[raw(device)].fences[cause] += is_news ? record.fences - counted : 0;
   if (record.fenced_at > seen.fenced_at) {
-    keep(fences, {device, head, cause, record.lost, record.fenced_at});
+    keep(fences, {device, head, cause, record.lost, record.fenced_at, std::nullopt, seen.key_floor});
     seen.fenced_at = record.fenced_at;
     seen.unswept_since = seen.unswept_since.value_or(record.fenced_at);
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <deque>
 
+#include "control/pool/policy.h"
 #include "control/pool/read.h"
 #include "daemons/monitor/metrics.h"
 
@@ -20,6 +21,7 @@ class History {
     BlockCount lost = 0;
     DeviceTime at;
     std::optional<DeviceTime> freed_at;
+    uint32_t key_floor = 0;  // the head's, when it was last seen before. A rise shows another machine
   };
 
   // The rejections of one second.
@@ -44,7 +46,7 @@ class History {
     Duration longest_wait{};  // since the oldest fence whose blocks are not all free
   };
 
-  void observe(std::span<const control::Heads> polls);
+  void observe(std::span<const control::Heads> polls, const control::Policy& policy = {});
 
   std::string problem;  // the manager's own, as it stands
   std::vector<Device> devices;
@@ -59,6 +61,7 @@ class History {
     uint64_t fences = 0;
     DeviceTime fenced_at;
     std::optional<DeviceTime> unswept_since;
+    uint32_t key_floor = 0;
   };
   struct SeenDevice {
     DeviceId id{};

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMirrorPeriod = 100ms;  // that of the manager's polls
 constexpr Duration kStatusLimit = 2s;
 constexpr Duration kRest = 200ms;
+// Following smaller changes of a clock's offset would only make events swap places.
+constexpr Duration kClockNoise = 500ms;
 
 class ManagerSite {
  public:
@@ -45,10 +47,12 @@ class ManagerSite {
     for (const control::DeviceStatus& device : picture.status.pool.devices) {
       heads.push_back(device.heads);
     }
-    picture.now = std::chrono::system_clock::now();
+    picture.now = began;
     clock_offsets_.resize(heads.size());
     for (size_t device = 0; device < heads.size(); ++device) {
-      if (heads[device].ok()) clock_offsets_[device] = began - heads[device].now;
+      const Duration offset = began - heads[device].now;
+      if (heads[device].ok() && abs(offset - clock_offsets_[device]) > kClockNoise)
+        clock_offsets_[device] = offset;
     }
     picture.clock_offsets = clock_offsets_;
     auto surveying = mapper_.latest(view, std::move(heads), deadline);
@@ -85,7 +89,7 @@ class ManagerMonitor {
                  const manager::Manager& manager, std::function<std::string()> problem)
       : history_(loop, kMirrorPeriod,
                  [&manager, problem = std::move(problem)](History& history) {
-                   history.observe(manager.polls());
+                   history.observe(manager.polls(), manager.policy());
                    history.problem = problem();
                  }),
         server_(config.managers[index].http, [this, &config, key = config.managers_key()](net::Loop& web) {

@@ -136,9 +136,13 @@ Page to_page_data(const Picture& picture) {
   };
   Json fences = Json::array();
   for (const History::FenceEvent& fence : picture.history.fences) {
+    const auto& heads = picture.status.pool.policy.heads;
+    const bool is_revoked =
+        heads.contains(fence.head) && fence.key_floor < heads.at(fence.head).key_floor.value();
     fences.push_back({{"at", wall(fence.device, fence.at)},
                       {"device", fence.device},
                       {"head", fence.head},
+                      {"former_host", is_revoked || fence.cause == FenceCause::kKeyRevoked},
                       {"cause", name_of(fence.cause)},
                       {"lost", fence.lost},
                       {"freed_at", fence.freed_at ? Json(wall(fence.device, *fence.freed_at)) : Json()}});
@@ -154,6 +158,7 @@ Page to_page_data(const Picture& picture) {
   }
   const Json data = {{"version", TENURE_VERSION},
                      {"now", seconds(picture.now)},
+                     {"took_s", (std::chrono::system_clock::now() - picture.now) / 1.0s},
                      {"status", picture.status},
                      {"map", picture.survey ? map_of(*picture.survey) : Json()},
                      {"problems", control::find_problems(picture.status)},

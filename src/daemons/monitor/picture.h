@@ -13,7 +13,7 @@ struct Picture {
   History history;
   std::shared_ptr<const PoolMap> survey;     // may be null
   std::shared_ptr<const Findings> findings;  // likewise
-  DeviceTime now;                            // on the wall clock
+  DeviceTime now;                            // on the wall clock, when the reading began
   std::vector<Duration> clock_offsets;       // by device: what turns its time into the wall clock's
 };
 
