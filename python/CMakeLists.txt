@@ -7,7 +7,8 @@ set(package ${CMAKE_BINARY_DIR}/python/tenure)
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 Python3_add_library(tenure_python MODULE WITH_SOABI ${sources})
 target_link_libraries(tenure_python PRIVATE tenure_cache tenure_library tenure_extents pybind11::headers)
-target_link_options(tenure_python PRIVATE LINKER:--exclude-libs,ALL)
+target_link_options(tenure_python PRIVATE LINKER:--exclude-libs,ALL
+  LINKER:--wrap=__gxx_personality_v0)  # see thread_exit.cc
 set_target_properties(tenure_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET hidden)
 

@@ -1,5 +1,5 @@
 // A Python class whose instances hold a T in place. pybind11's own classes allocate twice and enter each
-// instance in a map, which costs several times what a take does. Its methods are bound as usual.
+// instance in a map, which costs several times what a take does. T says so with a member kBoxed.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -15,7 +15,7 @@ template <typename T>
 class Boxed {
  public:
   // `path` is as in "tenure._native.Claim", and must last for ever.
-  static py::class_<T> define(py::module_& module, const char* path, const char* doc) {
+  static py::object define(py::module_& module, const char* path, const char* doc) {
     static std::array<PyMemberDef, 2> members{
         {{"__weaklistoffset__", T_PYSSIZET, offsetof(Boxed, weak_references_), READONLY}}};
     std::array<PyType_Slot, 5> slots{{{Py_tp_dealloc, reinterpret_cast<void*>(destroy)},
@@ -27,7 +27,7 @@ class Boxed {
     if (!type) throw py::error_already_set();
     type_ = reinterpret_cast<PyTypeObject*>(type.ptr());
     module.attr(type.attr("__name__")) = type;
-    return py::reinterpret_borrow<py::class_<T>>(type);
+    return py::reinterpret_borrow<py::object>(type);
   }
 
   static py::object box(T&& value) {
@@ -43,23 +43,6 @@ class Boxed {
     if (Py_TYPE(object.ptr()) != type_) return nullptr;
     return std::launder(reinterpret_cast<T*>(reinterpret_cast<Boxed*>(object.ptr())->value_.data()));
   }
-
-  // What pybind11 needs to pass them in and out.
-  class Caster {
-   public:
-    static constexpr auto name = T::kName;  // NOLINT(readability-identifier-naming)
-    template <typename>
-    using cast_op_type = T&;  // NOLINT(readability-identifier-naming)
-
-    bool load(py::handle object, bool /*convert*/) { return (value_ = unbox(object)) != nullptr; }
-    static py::handle cast(T&& value, py::return_value_policy /*policy*/, py::handle /*parent*/) {
-      return box(std::move(value)).release();
-    }
-    operator T&() { return *value_; }  // NOLINT(google-explicit-constructor)
-
-   private:
-    T* value_ = nullptr;
-  };
 
  private:
   static void destroy(Boxed* self) {

@@ -181,9 +181,9 @@ py::object stats(Cache& self) {
 
 }  // namespace
 
-void bind_cache(py::module_& module) {
-  py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls.")
-      .def(py::init(&open), "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "keeper_command"_a)
+void bind_cache(Module& module) {
+  Class(py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls."))
+      .def_new(open, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "keeper_command"_a)
       .def("set_many", set_many)
       .def("get_many", get_many)
       .def("get_many_into", get_many_into)

@@ -59,9 +59,9 @@ py::object to_claim(py::object object, const char* rule) {
   throw py::type_error(fmt::format("{}, not {}", rule, Py_TYPE(object.ptr())->tp_name));
 }
 
-void bind_claim(py::module_& module) {
-  Boxed<BoundClaim>::define(module, "tenure._native.Claim",
-                            "Blocks that a worker holds. Dropping a claim releases it.")
+void bind_claim(Module& module) {
+  Class(Boxed<BoundClaim>::define(module, "tenure._native.Claim",
+                                  "Blocks that a worker holds. Dropping a claim releases it."))
       .def_property_readonly("id", [](const BoundClaim& self) { return self.claim.id(); })
       .def_property_readonly(
           "blocks", [](const BoundClaim& self) { return without_gil([&] { return self.claim.blocks(); }); },
@@ -98,8 +98,8 @@ void bind_claim(py::module_& module) {
           "_keep", [](BoundClaim& self) { without_gil([&] { self.claim.keep(); }); },
           "For tenure.aio: the awaiting code has this claim from an accept.")
       .def("__enter__", [](const py::object& self) { return self; })
-      .def("__exit__", [](BoundClaim& self,
-                          const py::args& /*exception*/) { leave([&] { release(self, kDefaultSeconds); }); })
+      .def("__exit__", [](BoundClaim& self, py::handle /*type*/, py::handle /*error*/,
+                          py::handle /*trace*/) { leave([&] { release(self, kDefaultSeconds); }); })
       .def("__repr__", [](const BoundClaim& self) {
         return fmt::format("<tenure.Claim id={} blocks={}>", self.claim.id(), self.claim.block_count());
       });

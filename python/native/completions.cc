@@ -95,13 +95,25 @@ void keep_while_in_use(py::object result, const std::shared_ptr<Mailbox>& mailbo
   if (py::isinstance<py::bytes>(result)) kept.emplace_back(mailbox, std::move(result));
 }
 
-// Resolves the future, and runs its task now. The future's own way goes through the loop's Python code.
+// A kind of future that remembers how to wake the one task that awaits it. The method is not written in
+// Python, where a signal's handler could raise between the task's going to sleep and its being noted.
+py::object make_call_end() {
+  const py::object base = py::module_::import("asyncio").attr("Future");
+  const py::dict members("__module__"_a = "tenure._native", "__slots__"_a = py::make_tuple("waiter"));
+  const auto add = [base](py::handle self, py::handle callback, py::handle context) {
+    base.attr("add_done_callback")(self, callback, "context"_a = context);
+    if (!context.is_none()) self.attr("waiter") = py::make_tuple(callback, context);
+  };
+  return Class(py::type::of(base)("CallEnd", py::make_tuple(base), members))
+      .def("add_done_callback", add, "callback"_a, py::kw_only(), "context"_a = py::none());
+}
+
+// Resolves a CallEnd, and runs its task now. A future's own way goes through the loop's Python code.
 void wake(const py::object& future, const char* setter, py::object value) {
-  const py::object callbacks = future.attr("_callbacks");
-  const py::list waiting = callbacks.is_none() ? py::list() : py::list(py::tuple(callbacks));
-  for (const py::handle each : waiting) future.attr("remove_done_callback")(each[py::int_(0)]);
+  const py::tuple waiter = py::getattr(future, "waiter", py::tuple());
+  if (!waiter.empty()) future.attr("remove_done_callback")(waiter[0]);
   future.attr(setter)(std::exchange(value, py::object()));
-  for (const py::handle each : waiting) each[py::int_(1)].attr("run")(each[py::int_(0)], future);
+  if (!waiter.empty()) waiter[1].attr("run")(waiter[0], future);
 }
 
 class Completions {
@@ -209,12 +221,12 @@ class Completions {
   // Runs it, and returns the exception that ended its call, if any.
   static py::object failure_of(const Step& step) {
     try {
-      py::cpp_function([&step] {
-        const GilReleased released;
-        step();
-      })();
+      const GilReleased released;
+      step();
       return {};
-    } catch (const py::error_already_set& error) {
+    } catch (const std::exception&) {
+      raise_in_python();
+      const py::error_already_set error;
       if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
       return error.value();
     }
@@ -242,7 +254,7 @@ class Completions {
   static py::object to_python(const PendingCall& call, Outcome& outcome) {
     if (const auto* error = std::get_if<Error>(&outcome)) return to_exception(*error);
     if (auto* claim = std::get_if<Claim>(&outcome)) {
-      return py::cast(BoundClaim{call.worker, std::move(*claim)});
+      return to_object(BoundClaim{call.worker, std::move(*claim)});
     }
     if (auto* many = std::get_if<std::vector<Result<Claim>>>(&outcome)) return to_list(call.worker, *many);
     if (auto* many = std::get_if<std::vector<Result<>>>(&outcome)) return call.accesses.to_list(*many);
@@ -404,10 +416,11 @@ py::object read_into(Completions& self, py::handle object, py::handle offset, py
 
 }  // namespace
 
-void bind_completions(py::module_& module) {
+void bind_completions(Module& module) {
   module.attr("LONGEST_STREAK") = std::chrono::duration<double>(kLongestStreak).count();
-  py::class_<Completions>(module, "Completions", "Starts calls, and collects their outcomes.")
-      .def(py::init<>())
+  module.attr("CallEnd") = make_call_end();
+  Class(py::class_<Completions>(module, "Completions", "Starts calls, and collects their outcomes."))
+      .def_new(+[] { return std::make_unique<Completions>(); })
       .def("fileno", &Completions::fileno, "Readable while drain() has something to do.")
       .def("drain", &Completions::drain, "futures"_a,
            "Pops the future of each call that has ended, and gives it a list with the result or exception.")

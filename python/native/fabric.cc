@@ -121,10 +121,12 @@ py::object list(SharedFabric& self, double timeout) {
 
 }  // namespace
 
-void bind_fabric(py::module_& module) {
-  py::class_<SharedFabric>(module, "Fabric",
-                           "Gives hosts capacity, and takes it back. Needs the managers' key.")
-      .def(py::init<const std::filesystem::path&>(), "directory"_a)
+void bind_fabric(Module& module) {
+  Class(py::class_<SharedFabric>(module, "Fabric",
+                                 "Gives hosts capacity, and takes it back. Needs the managers' key."))
+      .def_new(
+          +[](const std::filesystem::path& directory) { return std::make_unique<SharedFabric>(directory); },
+          "directory"_a)
       .def("add", add, "host"_a, "tag"_a, "blocks"_a = 0, py::kw_only(), "contiguous"_a = false,
            "ranges"_a = py::tuple(), "id"_a = "", "lifetime"_a = in_seconds(AddOrder().lifetime),
            timeout_argument(),

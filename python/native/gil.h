@@ -6,8 +6,6 @@
 
 #include <utility>
 
-#include "exit_guard.h"
-
 namespace tenure::python {
 
 namespace py = pybind11;
@@ -47,10 +45,7 @@ class GilReleased {
   }
 
  private:
-  void take_gil() {
-    const ExitGuard guard;  // an object's destructor gets here from no call
-    PyEval_RestoreThread(thread_);
-  }
+  void take_gil() { PyEval_RestoreThread(thread_); }
 
   static inline thread_local GilReleased* innermost_ = nullptr;
   PyThreadState* thread_;

@@ -38,7 +38,7 @@ inline py::list to_list(const SharedWorker& worker, std::vector<Result<Claim>>& 
   Exceptions exceptions;
   for (size_t index = 0; index < outcomes.size(); ++index) {
     Result<Claim>& outcome = outcomes[index];
-    list[index] = outcome.ok() ? py::cast(BoundClaim{worker, std::move(outcome.value())})
+    list[index] = outcome.ok() ? to_object(BoundClaim{worker, std::move(outcome.value())})
                                : exceptions.of(outcome.error());
   }
   return list;

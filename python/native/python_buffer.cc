@@ -51,14 +51,15 @@ bool has_pointers(std::string_view format) {
   return false;
 }
 
-// A ctypes format leaves out the fields of unions, of packed structures and of bases.
+// A ctypes format leaves out the fields of unions, of packed structures and of bases. ctypes documents these
+// names, for all their underscores.
 bool ctype_has_pointers(const py::module_& ctypes, py::handle type) {
   const auto is = [&](const char* kind) {
     return PyObject_IsSubclass(type.ptr(), ctypes.attr(kind).ptr()) == 1;
   };
   if (is("Array")) return ctype_has_pointers(ctypes, type.attr("_type_"));
   if (is("_SimpleCData")) return py::str("OzZ").contains(type.attr("_type_"));
-  if (!is("Structure") && !is("Union")) return is("_Pointer") || is("CFuncPtr");
+  if (!is("Structure") && !is("Union")) return is("_Pointer") || is("_CFuncPtr");
   for (const py::handle base : type.attr("__mro__")) {
     for (const py::handle field : py::getattr(base, "_fields_", py::tuple())) {
       if (ctype_has_pointers(ctypes, field[py::int_(1)])) return true;
@@ -71,7 +72,7 @@ bool is_ctypes_with_pointers(py::handle object) {
   if (PyMemoryView_Check(object.ptr())) object = PyMemoryView_GET_BASE(object.ptr());
   // Its classes have classes of their own, which spares the usual buffers any look-up.
   if (!object || PyType_CheckExact(py::type::handle_of(object).ptr())) return false;
-  const auto ctypes = py::reinterpret_steal<py::module_>(PyImport_GetModule(py::str("_ctypes").ptr()));
+  const auto ctypes = py::reinterpret_steal<py::module_>(PyImport_GetModule(py::str("ctypes").ptr()));
   return ctypes && ctype_has_pointers(ctypes, py::type::handle_of(object));
 }
 

@@ -81,8 +81,9 @@ class ReleaseRequests {
 
 }  // namespace
 
-void bind_requests(py::module_& module, WorkerClass& worker) {
-  py::class_<ReleaseRequest>(module, "ReleaseRequest", "An operator or a manager would like blocks back.")
+void bind_requests(Module& module, Class& worker) {
+  Class(py::class_<ReleaseRequest>(module, "ReleaseRequest",
+                                   "An operator or a manager would like blocks back."))
       .def_readonly("amount", &ReleaseRequest::amount, "How many blocks of this worker's.")
       .def_readonly("blocks", &ReleaseRequest::blocks, "Which; empty if any will do.")
       .def_readonly("claims", &ReleaseRequest::claims, "The id of each claim that has some of `blocks`.")
@@ -97,7 +98,7 @@ void bind_requests(py::module_& module, WorkerClass& worker) {
         return fmt::format("<tenure.ReleaseRequest amount={}>", self.amount);
       });
 
-  py::class_<ReleaseRequests>(module, "ReleaseRequests", "A worker's queue of release requests.")
+  Class(py::class_<ReleaseRequests>(module, "ReleaseRequests", "A worker's queue of release requests."))
       .def("fileno", &ReleaseRequests::fileno, "Readable while get() has a request to return.")
       .def("get", &ReleaseRequests::get, timeout_argument(),
            "The next request, or None if none comes in time.");

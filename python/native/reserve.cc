@@ -28,7 +28,7 @@ py::object take(BoundReserve& self, const FastCall& call) {
   const Timeout limit = timeout ? to_timeout(seconds) : kDefaultTimeout;
   if (!evict) evict = Py_None;
   if (py::object taken = take_in_hand(self, size, evict); !taken.is_none()) return taken;
-  return py::cast(claim_blocks(self.worker, {size}, limit, evict));
+  return to_object(claim_blocks(self.worker, {size}, limit, evict));
 }
 
 void close(BoundReserve& self, double timeout) {
@@ -42,16 +42,16 @@ BoundReserve reserve(const SharedWorker& worker, py::handle blocks, double timeo
 
 }  // namespace
 
-void bind_reserve(py::module_& module, WorkerClass& worker) {
-  auto type = Boxed<BoundReserve>::define(module, "tenure._native.Reserve",
-                                          "Blocks held ahead of need. Dropping it releases them.");
-  FastCall::define<take>(
+void bind_reserve(Module& module, Class& worker) {
+  auto type = Class(Boxed<BoundReserve>::define(module, "tenure._native.Reserve",
+                                                "Blocks held ahead of need. Dropping it releases them."));
+  FastCall::define<take, BoundReserve&>(
       type, "take",
       "take($self, blocks=1, timeout=10.0, *, evict=None)\n--\n\n"
       "A claim of scattered blocks: with no round trip if they are in hand, and else as `Worker.claim`.");
-  FastCall::define<try_take>(type, "try_take",
-                             "try_take($self, blocks=1, *, evict=None)\n--\n\n"
-                             "A claim of blocks that are in hand, or None.");
+  FastCall::define<try_take, BoundReserve&>(type, "try_take",
+                                            "try_take($self, blocks=1, *, evict=None)\n--\n\n"
+                                            "A claim of blocks that are in hand, or None.");
   type.def_property_readonly(
           "block_count", [](const BoundReserve& self) { return self.reserve.block_count(); },
           "How many blocks are in hand.")
@@ -59,9 +59,8 @@ void bind_reserve(py::module_& module, WorkerClass& worker) {
           "_worker", [](const BoundReserve& self) { return self.worker; }, "For tenure.aio.")
       .def("close", close, timeout_argument(), "Releases the blocks in hand. Claims that were taken stay.")
       .def("__enter__", [](const py::object& self) { return self; })
-      .def("__exit__", [](BoundReserve& self, const py::args& /*exception*/) {
-        leave([&] { close(self, kDefaultSeconds); });
-      });
+      .def("__exit__", [](BoundReserve& self, py::handle /*type*/, py::handle /*error*/,
+                          py::handle /*trace*/) { leave([&] { close(self, kDefaultSeconds); }); });
 
   worker.def("reserve", reserve, "blocks"_a = py::none(), timeout_argument(),
              "Holds blocks ahead of need, and refills in the background. It sizes itself, up to `blocks` if "

@@ -60,7 +60,7 @@ struct Claiming {
 py::object claim(const SharedWorker& self, const FastCall& call) {
   const auto [blocks, contiguous, timeout, wait, evict] = Claiming(call, "blocks");
   const ClaimRequest request{blocks ? to_unsigned(blocks, "blocks") : 1, contiguous, wait};
-  return py::cast(claim_blocks(self, request, timeout, evict));
+  return to_object(claim_blocks(self, request, timeout, evict));
 }
 
 py::object claim_many(const SharedWorker& self, const FastCall& call) {
@@ -151,14 +151,15 @@ auto get(const Worker& self) {
 
 }  // namespace
 
-WorkerClass bind_worker(py::module_& module) {
-  WorkerClass worker(module, "Worker", "A slot on a host. Any number of threads may share it.");
-  FastCall::define<claim>(
+Class bind_worker(Module& module) {
+  Class worker(py::class_<Worker, SharedWorker>(module, "Worker",
+                                                "A slot on a host. Any number of threads may share it."));
+  FastCall::define<claim, SharedWorker>(
       worker, "claim",
       "claim($self, blocks=1, contiguous=False, timeout=10.0, *, wait=False, evict=None)\n--\n\n"
       "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused. With `wait`, it waits for "
       "room. `evict()` gives the claim to give up next for room, or None.");
-  FastCall::define<claim_many>(
+  FastCall::define<claim_many, SharedWorker>(
       worker, "claim_many",
       "claim_many($self, sizes, contiguous=False, timeout=10.0, *, wait=False, evict=None)\n--\n\n"
       "Makes a claim of each size together. Returns a list with each one's Claim, or its tenure.Error.");
@@ -191,7 +192,8 @@ WorkerClass bind_worker(py::module_& module) {
       .def("count", count, "name"_a, "amount"_a = 1, "Adds to a count that the agent exports.")
       .def("close", close, timeout_argument(), "Releases every claim, and gives up the slot.")
       .def("__enter__", [](const py::object& self) { return self; })
-      .def("__exit__", [](Worker& self, const py::args& /*exception*/) { close(self, kDefaultSeconds); })
+      .def("__exit__", [](Worker& self, py::handle /*type*/, py::handle /*error*/,
+                          py::handle /*trace*/) { close(self, kDefaultSeconds); })
       .def("__repr__", [](const Worker& self) {
         return without_gil(
             [&] { return fmt::format("<tenure.Worker head={} slot={}>", self.head(), self.slot()); });

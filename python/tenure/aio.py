@@ -20,7 +20,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, TypeAlias, TypeVar, cast
 
 from tenure import _native
-from tenure._native import DEFAULT_TIMEOUT, Completions
+from tenure._native import DEFAULT_TIMEOUT, CallEnd, Completions
 from tenure._types import Buffer, StrPath
 from tenure.errors import Error, Unavailable
 from tenure.permit import Permit
@@ -37,7 +37,7 @@ class _Calls:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.completions = Completions()
-        self.futures: dict[int, asyncio.Future[list[Any]]] = {}
+        self.futures: dict[int, CallEnd] = {}
         self._fileno = self.completions.fileno()
         loop.add_reader(self._fileno, self._finish)
 
@@ -46,8 +46,8 @@ class _Calls:
         asyncio.get_running_loop().add_reader(self._fileno, self._finish)
         self.completions.drain(self.futures)
 
-    def end_of(self, serial: int) -> asyncio.Future[list[Any]]:
-        future = self.futures[serial] = asyncio.get_running_loop().create_future()
+    def end_of(self, serial: int) -> CallEnd:
+        future = self.futures[serial] = CallEnd(loop=asyncio.get_running_loop())
         return future
 
 
@@ -85,6 +85,7 @@ async def _wait(calls: _Calls, serial: int, sees_end: bool) -> list[Any]:
         while sees_end and calls.completions.is_under_way(serial):
             with contextlib.suppress(asyncio.CancelledError):
                 (await calls.end_of(serial)).clear()  # which puts an accepted claim back
+        calls.futures.pop(serial, None)  # it would keep this task alive
         raise
 
 
