@@ -24,10 +24,11 @@ export PYTHON
 export UBSAN_OPTIONS := print_stacktrace=1
 
 run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','\'',$(PYTEST_ARGS))' $(FLAVORS)
+newest_python = "$(CURDIR)/.tools/python/bin/python"
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
 .PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
-	each-flavor previous format package clean help
+	each-flavor previous newest-python format package clean help
 
 all: configure ## Build the programs into build/bin, and the Python package into build/python
 	cmake --build $(BUILD) -j $(JOBS) --target product
@@ -83,6 +84,17 @@ lint-quick:
 tidy: configure
 	scripts/setup lint
 	echo $(or $(FILES),$(call sources,'*.cc')) | xargs -n 1 -P $(JOBS) scripts/tidy $(BUILD)
+
+# Python warns of each fork in a process with threads, which some tests do on purpose.
+newest-python: export PYTHONWARNINGS := ignore:This process:DeprecationWarning
+newest-python: ## Build the binding for the newest Python and pybind11, and run its tests there
+	scripts/setup python
+	cmake -S . -B build-python -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DPython3_EXECUTABLE=$(newest_python) \
+		-Dpybind11_DIR=$$($(newest_python) -m pybind11 --cmakedir)
+	cmake --build build-python -j $(JOBS) --target product exit_test
+	env --default-signal=INT TENURE_BUILD="$(CURDIR)/build-python" $(newest_python) -m pytest -q -p no:cacheprovider \
+		-n $$(( $(JOBS) / 2 + 1 )) $(patsubst %,tests/python/test_%.py,binding aio aio_endings bad_buffers exits greenlets)
 
 format: ## Format the C++ and the Python
 	scripts/setup lint
