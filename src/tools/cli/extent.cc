@@ -1,6 +1,7 @@
 // `tenure extent add`, `release`, `reclaim` and `list`.
 #include <fmt/format.h>
 
+#include "core/base/link_trouble.h"
 #include "core/base/text.h"
 #include "tenure/fabric.h"
 #include "tools/cli/change.h"
@@ -152,7 +153,9 @@ int list(const Common& common) {
                                 asked.tag.empty() ? "" : " " + quoted(asked.tag), amount(asked.outstanding)));
   }
   for (const unsigned device : listing.unreached) {
-    lines.push_back(fmt::format("device {} did not answer", device));
+    const std::string_view trouble = link_trouble();
+    lines.push_back(fmt::format("device {} {}{}", device,
+                                trouble.empty() ? "did not answer" : "cannot be asked: ", trouble));
   }
   report(common, json,
          lines.empty() ? "No extents, offers or release requests." : fmt::to_string(fmt::join(lines, "\n")));
