@@ -99,6 +99,25 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
 
 
 @pytest.mark.timeout(1800)  # it may have to build that release
+@pytest.mark.parametrize("old", ["devices", "agents"])
+def test_either_release_sweeps_the_others_device_over_an_encrypted_link(configure, old):
+    cluster = configure(size="16GiB", transport="tcp")
+    config = cluster.dir / "cluster.toml"
+    config.write_text("encrypt_loopback = true\n" + config.read_text())
+    for daemon in getattr(cluster, old):
+        daemon.argv[0] = build() / "bin" / "tenure"
+    cluster.start()
+    workers = [cluster.spawn_worker(head) for head in (0, 0, 1)]
+    claims = [worker.claim(2000) for worker in workers]
+    workers[1].kill()
+    wait_until(lambda: cluster.status()["owned"] == 4000, what="a dead worker's blocks are free")
+    cluster.agents[1].kill()
+    wait_until(lambda: cluster.status()["owned"] == 2000, what="a dead host's blocks are free")
+    assert claims[0].release()
+    cluster.audit()
+
+
+@pytest.mark.timeout(1800)  # it may have to build that release
 def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
     old = build()
     cluster = configure(size="64MiB")

@@ -29,6 +29,7 @@ struct Features {
 };
 
 // What this build offers.
-inline constexpr Features kOwnFeatures = Features().with(Feature::kWitnesses);
+inline constexpr Features kOwnFeatures =
+    Features().with(Feature::kPackedFrames).with(Feature::kSweep).with(Feature::kWitnesses);
 
 }  // namespace tenure
