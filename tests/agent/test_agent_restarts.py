@@ -231,7 +231,7 @@ def test_a_ban_with_no_manager_frees_the_only_hosts_blocks(configure):
 def test_a_ban_frees_the_only_hosts_blocks_though_the_manager_dies_before_it_has_swept(tapped):
     cluster, tap = tapped(hosts=1)
     claim = cluster.connect(0).claim(1000)
-    tap.trap("manager", "cas", head=0, least=10_000)
+    tap.trap("manager", "sweep", head=0)
     cluster.tenure("ban", 0, "--timeout", "60s")
     cluster.managers[0].kill()
     settles_at(cluster, 0)

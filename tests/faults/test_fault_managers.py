@@ -14,9 +14,9 @@ STEPS = {
     "before-the-fence": ("fence", 0, 0),
     "in-mid-fence": ("fence", 0.5, 0),
     "after-the-fence": ("fence", 1, 0),
-    "before-the-sweep": ("cas", 0, 0),
-    "in-mid-batch": ("cas", 0.5, 1),
-    "between-batches": ("cas", 1, 1),
+    "before-the-sweep": ("sweep", 0, 0),
+    "in-mid-batch": ("sweep", 0.5, 1),
+    "between-batches": ("sweep", 1, 1),
 }
 HELD = 30_000
 
@@ -32,7 +32,7 @@ def test_another_manager_finishes_and_the_first_ones_late_request_is_harmless(ta
     victim = cluster.spawn_worker(0)
     victim.claim(HELD, timeout=60)
     op, sent, skip = STEPS[step]
-    trap = tap.trap("manager", op, sent=sent, skip=skip, least=2000 if op == "cas" else 0)
+    trap = tap.trap("manager", op, sent=sent, skip=skip)
     cluster.agents[0].kill()
     victim.kill()
     trap.wait()

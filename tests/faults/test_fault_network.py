@@ -114,7 +114,7 @@ def test_a_release_a_sweep_and_a_clearing_race_through_a_second_reboot(tapped, w
     cluster, tap = tapped(size="32GiB")
     worker = cluster.spawn_worker(0)
     worker.execute("claim = worker.claim(16_384, timeout=60)")
-    traps = [tap.trap(role, "cas", least=BIG) for role in ("worker", "manager", "agent")]
+    traps = [tap.trap("worker", "cas", least=BIG), tap.trap("manager", "sweep"), tap.trap("agent", "sweep")]
     worker.begin("claim.release()")
     traps[0].wait()
     cluster.reboot(0)

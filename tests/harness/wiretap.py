@@ -9,7 +9,7 @@ import time
 
 HELLO, PROOF = 88, 32 + 72  # with its greeting
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
-OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5}
+OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5, "sweep": 13}
 
 
 class Trap:
