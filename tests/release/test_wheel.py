@@ -25,7 +25,8 @@ def users_machine(folder):
     (folder / "bin").mkdir(parents=True)
     (folder / "lib/cmake/fmt").mkdir(parents=True)
     (folder / "lib/cmake/fmt/fmt-config.cmake").write_text('message(FATAL_ERROR "the wrong fmt")')
-    (folder / "libsodium.pc").symlink_to(run("pkg-config", "--path", "libsodium").stdout.strip())
+    for name in ("libsodium", "libxxhash"):
+        (folder / f"{name}.pc").symlink_to(run("pkg-config", "--path", name).stdout.strip())
     return {"PATH": f"{folder / 'bin'}:{os.environ['PATH']}", "PKG_CONFIG_LIBDIR": str(folder)}
 
 
