@@ -4,7 +4,6 @@ Found by the models that tested the fixes, each of which also read the changes t
 
 | Check | What it lets through | What to put back |
 |---|---|---|
-| `tests/sim/witness.cc`, `continues_an_offer` | An add's words after its first are not weighed against the quota | Count an add whole at its first word |
 | `check_brim.py` | [A count 100 ms old, on a slow link](full-on-an-old-count.md) | 5 ms, once the product keeps that |
 
 Three are put back. The simulation judges the refusals of an insert's inner rounds, the tests of placement count them, and neither takes a wait for pressure.
@@ -15,3 +14,6 @@ The history's teardown still repeats the signal, since a proxy stands before its
 
 The simulation also excuses a fence for silence of a host that has rebooted, for as long as it was banned. Such a host cannot attach, and its old incarnation was once fenced for silence before the ban's own fence came.
 At first any ban was an excuse, even after an unban and for a host that could beat. The model that read the change narrowed it.
+
+The simulation weighs an add against the quota whole again, at its first word. It had not, because two managers' records may list one word. It now goes by the first record that awaits that word, as the device does, and
+lets go of the rest when the add loses a block to a claim. The product needed no change: 20,000 seeds passed.

@@ -1,0 +1,17 @@
+# No code for programs of 0.3.0 or earlier
+
+**The problem.** A model's review of the design counted about 330 lines that served only such programs. They ran without the safeguards against twins and restores, and one known issue, a false "Released.", was theirs alone.
+
+**How they are told apart.** Every release so far speaks version 1 of the protocol, so the number says nothing.
+
+| Program | What gives it away | Who refuses it |
+|---|---|---|
+| Any of 0.2.0 or earlier | Its nonce does not begin with `TNREmore` | Either side of the handshake, as `bad-version` |
+| A worker of 0.3.0 | Its greeting counts no answers | The device, as `bad-version` |
+| An agent of 0.3.0 | It does not call its lock `unshared` | The library |
+
+The handshakes of 0.3.0's daemons and commands are byte for byte those of 0.4.0, so a device cannot tell them apart. The changelog says to go through 0.4.0. From now on the handshake carries features, so the next release can refuse by those.
+
+**Not chosen.** Raising the protocol's version would have refused all of them at once, and 0.4.0 too, whose pools must upgrade while they run. The agent could refuse a worker by the version that it names, but that is a second place for one rule.
+
+**What stays,** since it reads what was stored: the migrations of the memory, the log, the policy and the cache's index, and requests by size that have no `order`, which can stand in a running pool for a day.
