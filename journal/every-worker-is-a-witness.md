@@ -34,6 +34,6 @@ A command on an older copy counts on from old counters, and its change loses to 
 ## What no witness can tell
 
 - A worker of 0.3.0 or earlier counts nothing, and is protected by its agent's marks alone.
-- Until a paused or cut-off worker reconnects, a sibling with its permit can read the bytes from before its lost write, and what it had released stays owned.
+- A worker that is paused or has ended tells nothing, so [its agent does](testimony.md).
 - If every worker and agent that had an answer from the lost past is gone, nobody is left to be told. The device then serves the others from the copy, which agrees with all that they were told.
 - If most agents stopped beating within 0.5 s before the copy, they vouch for it, since they see what they would after a plain restart. So on their word alone, [a command makes the counters leap](bugs/paused-agents-vouch-for-a-snapshot.md).

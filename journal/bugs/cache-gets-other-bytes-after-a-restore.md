@@ -17,7 +17,6 @@ A set whose buffer changes during the call stores a value that misses.
 - Gets that shared a scratch buffer failed the check, and withdrew good values. After a mismatch, the reader now loads the value into a buffer of its own, and goes by that. `test_gets_may_share_a_buffer_for_what_they_do_not_want` fails without it.
 - With the index's file system full, links ran out before entries, and sets of several pieces failed for good. Such a set now evicts up to one value for each piece. `Store.ASetOfSeveralPiecesEvictsAsManyValuesForTheirLinks` fails without that.
 
-**Left.** A value that a library of 0.3.0 set, or reads, is not checked. Nor is a permit that a program passes around itself: if its writer is gone, a restore has no witness, and no party can tell that history from one in which the store was never made.
-A fix would put a second machine, or the agent, in every store. `test_a_holder_reads_no_bytes_from_before_a_dead_siblings_store` is expected to fail.
+**Left.** A value that a library of 0.3.0 set, or reads, is not checked. A permit that a program passes around itself is covered by [testimony](../testimony.md), which came later.
 
 **Test.** `tests/cache/test_cache_restores.py` fails without the fix. `digest_test.cc` shows that a late writer cannot spoil another value's digest.
