@@ -28,7 +28,7 @@ newest_python = "$(CURDIR)/.tools/python/bin/python"
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
 .PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
-	each-flavor previous newest-python format package clean help
+	each-flavor previous newest-python format package wheel clean help
 
 all: configure ## Build the programs into build/bin, and the Python package into build/python
 	cmake --build $(BUILD) -j $(JOBS) --target product
@@ -104,6 +104,10 @@ format: ## Format the C++ and the Python
 
 package: all ## Make a Debian package in dist/
 	cpack --config $(BUILD)/CPackConfig.cmake -B dist
+
+wheel: all ## Make a wheel in dist/, with the `tenure` command and the libraries that it needs
+	scripts/setup wheel
+	scripts/wheel $(BUILD) dist
 
 clean: ## Remove what was built
 	rm -rf build build-*/ dist

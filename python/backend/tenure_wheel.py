@@ -1,10 +1,14 @@
-"""pip's build backend: has CMake build the package, and zips it as a wheel."""
+"""pip's build backend: has CMake build the package, and zips it as a wheel.
+
+Run as `tenure_wheel.py BUILD FOLDER`, it zips a finished build with its `tenure` command, for `make wheel`.
+"""
 
 import base64
 import hashlib
 import os
 import re
 import shutil
+import stat
 import subprocess
 import sys
 import sysconfig
@@ -35,6 +39,7 @@ SOURCES = [
     "src",
     "bench",
 ]
+COMMAND = f"{STEM}.data/scripts/tenure"
 EDITABLE_BUILD = Path("build-editable").absolute()
 
 
@@ -42,11 +47,7 @@ def build_wheel(
     wheel_directory: str, config_settings: object = None, metadata_directory: object = None
 ) -> str:
     with tempfile.TemporaryDirectory() as build:
-        package = _build_package(Path(build))
-        paths = sorted(filter(Path.is_file, package.rglob("*")))
-        return _write_wheel(
-            wheel_directory, {str(p.relative_to(package.parent)): p.read_bytes() for p in paths}
-        )
+        return _write_wheel(wheel_directory, _files_of(_build_package(Path(build))))
 
 
 def build_editable(
@@ -65,6 +66,12 @@ def build_editable(
     return _write_wheel(wheel_directory, {"tenure.pth": os.fsencode(link.parent) + b"\n"})
 
 
+def _files_of(package: Path) -> dict[str, bytes]:
+    kinds = (".py", ".pyi", "py.typed", sysconfig.get_config_var("EXT_SUFFIX"))
+    paths = [path for path in sorted(package.rglob("*")) if path.name.endswith(kinds)]
+    return {str(path.relative_to(package.parent)): path.read_bytes() for path in paths}
+
+
 def _write_wheel(wheel_directory: str, files: dict[str, bytes]) -> str:
     python = f"cp{sysconfig.get_config_var('py_version_nodot')}"
     tag = f"{python}-{python}-{re.sub('[-.]', '_', sysconfig.get_platform())}"
@@ -80,6 +87,7 @@ def _write_wheel(wheel_directory: str, files: dict[str, bytes]) -> str:
     with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as wheel:
         for name, data in files.items():
             wheel.writestr(name, data)
+            wheel.getinfo(name).external_attr = (stat.S_IFREG | (0o755 if name == COMMAND else 0o644)) << 16
     return path.name
 
 
@@ -107,3 +115,10 @@ def _build_package(build: Path) -> Path:
 
 def _digest(data: bytes) -> str:
     return base64.urlsafe_b64encode(hashlib.sha256(data).digest()).decode().rstrip("=")
+
+
+if __name__ == "__main__":
+    built = Path(sys.argv[1])
+    _write_wheel(
+        sys.argv[2], _files_of(built / "python/tenure") | {COMMAND: (built / "bin/tenure").read_bytes()}
+    )

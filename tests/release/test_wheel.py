@@ -2,12 +2,13 @@
 
 import os
 import re
+import shutil
 import sys
 from pathlib import Path
 
 import pytest
 
-from harness import ROOT, run
+from harness import BUILD, ROOT, run
 
 MAIN_JOB = """
 import sys, tenure, tenure.cache
@@ -83,6 +84,32 @@ def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_p
         edited.write("EDITED = True\n")
     job = MAIN_JOB.replace("tenure.__file__.startswith(sys.prefix)", "tenure.EDITED")
     assert run(python, "-c", job, configure().up().dir, cwd=tmp_path, **outside).stdout == "hello\n"
+
+
+@pytest.mark.release_only
+@pytest.mark.skipif(not shutil.which("auditwheel"), reason="scripts/setup wheel installs auditwheel")
+@pytest.mark.timeout(600)
+def test_the_whole_wheel_runs_the_readme_with_only_the_systems_run_times(tmp_path):
+    run(ROOT / "scripts/wheel", BUILD, tmp_path, env={"PYTHON": sys.executable}, timeout=500)
+    venv = tmp_path / "venv"
+    outside = {"cwd": tmp_path, "env": {"PYTHONPATH": "", "PATH": f"{venv}/bin:/usr/bin:/bin"}}
+    run(sys.executable, "-m", "venv", venv, **outside)
+    run(venv / "bin/pip", "install", "--no-index", *tmp_path.glob("*.whl"), **outside)
+
+    programs = [*venv.rglob("_native*.so"), *venv.rglob("tenure.scripts/tenure")]
+    found = re.findall(r"(\S+?)\.so\S* => (\S+)", run("ldd", *programs).stdout)
+    from_the_system = {name for name, path in found if not path.startswith(str(venv))}
+    assert len(programs) == 2
+    assert from_the_system == {"libc", "libm", "libgcc_s", "libstdc++"}
+
+    shells = {"sh": ["bash", "-e"], "python": [venv / "bin/python"]}
+    examples = re.findall(r"^```(sh|python)\n(.*?)^```$", (ROOT / "README.md").read_text(), re.M | re.S)
+    assert {language for language, _ in examples} == set(shells)
+    try:
+        for language, code in examples:
+            run(*shells[language], "-c", code, **outside)
+    finally:
+        run(venv / "bin/tenure", "down", "--dir", "cluster", check=False, **outside)
 
 
 def test_the_stubs_name_all_that_the_module_has():
