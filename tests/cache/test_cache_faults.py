@@ -167,7 +167,8 @@ result = os.wait()[1] == 0
 
 @pytest.mark.parametrize("size", [50_000, 658_432, 3_271_557])
 def test_with_the_devices_memory_used_up_sets_evict(configure, open_cache, size):
-    cluster = configure(hosts=1, size="32MiB")
+    cluster = configure(hosts=1)
+    cluster.set_config("device", 0, memory_budget="32MiB")
     cache = open_cache(cluster.start())
     keys = [str(n) for n in range(100 * MIB // size)]
     for key in keys:

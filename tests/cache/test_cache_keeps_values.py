@@ -316,7 +316,9 @@ def test_ever_larger_values_replace_each_other_where_the_memory_just_suffices(co
 
 @pytest.mark.parametrize("limit", ["capacity", "quota"])
 def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache, limit):
-    cluster = configure(hosts=1, size="64MiB").start()
+    cluster = configure(hosts=1)
+    cluster.set_config("device", 0, memory_budget="64MiB")
+    cluster.start()
     if limit == "quota":
         cluster.tenure("quota", 0, "80MiB")
     cache = open_cache(cluster, capacity=80 * MIB if limit == "capacity" else None)
@@ -330,7 +332,8 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache,
 
 @pytest.mark.release_only
 def test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes(configure, open_cache):
-    cluster = configure(size="256MiB")
+    cluster = configure(size="1GiB")
+    cluster.set_config("device", 0, memory_budget="256MiB")
     cluster.start().tenure("quota", 0, "220MiB")
     cache, value = open_cache(cluster), b"x" * MIB
     keys = [f"page-{number}" for number in range(200)]

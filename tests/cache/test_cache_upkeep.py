@@ -96,7 +96,9 @@ def test_it_grows_until_the_pool_refuses(configure, open_cache):
 
 @pytest.mark.parametrize("limit", ["memory", "quota"])
 def test_a_value_that_can_never_fit_costs_no_other(configure, open_cache, limit):
-    cluster = configure(hosts=1, transport="tcp", size="32MiB" if limit == "memory" else "4GiB")
+    cluster = configure(hosts=1, transport="tcp")
+    if limit == "memory":
+        cluster.set_config("device", 0, memory_budget="32MiB")
     cache = open_cache(cluster.start())
     if limit == "quota":
         cluster.tenure("quota", 0, "32MiB")
