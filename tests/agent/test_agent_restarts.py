@@ -231,8 +231,9 @@ def test_a_ban_with_no_manager_frees_the_only_hosts_blocks(configure):
 def test_a_ban_frees_the_only_hosts_blocks_though_the_manager_dies_before_it_has_swept(tapped):
     cluster, tap = tapped(hosts=1)
     claim = cluster.connect(0).claim(1000)
-    tap.trap("manager", "sweep", head=0)
+    trap = tap.trap("manager", "sweep", head=0)
     cluster.tenure("ban", 0, "--timeout", "60s")
+    trap.wait()
     cluster.managers[0].kill()
     settles_at(cluster, 0)
     assert not claim.release()
@@ -285,3 +286,19 @@ def test_a_connect_and_a_rejoin_outlast_restarts_of_an_agent_that_reaches_no_dev
                 wait_until(lambda: sum("answer" in each for each in query(cluster, "ping")["workers"]) == 2)
         assert rejoining.result().release()
         assert joining.result().release()
+
+
+def test_an_agent_that_keeps_the_lock_open_as_before_0_4_0_is_refused(configure):
+    cluster = configure().start()
+    with dial(cluster) as agent, socket.socket(socket.AF_UNIX, agent.type) as stand_in:
+        join(agent)
+        text, (lock,), _, _ = socket.recv_fds(agent, 4096, 1)
+        letter = json.loads(text)
+        del letter["unshared"]
+        stand_in.bind(str(cluster.runtime / "stand-in"))
+        stand_in.listen()
+        with open(lock, "wb"), ThreadPoolExecutor() as threads:
+            joining = threads.submit(tenure.connect, socket=cluster.runtime / "stand-in", timeout=60)
+            with stand_in.accept()[0] as peer, pytest.raises(tenure.Unavailable, match="upgrade the agent"):
+                socket.send_fds(peer, [json.dumps(letter).encode()], [lock])
+                joining.result()

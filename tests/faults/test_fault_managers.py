@@ -115,6 +115,7 @@ def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
     wait_until((hung.disk / "policy.json").exists)
     time.sleep(1.5)
     hang_disk(hung)
+    saved = (hung.disk / "policy.json").read_bytes()
     try:
         cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")
         time.sleep(1.5)
@@ -126,6 +127,7 @@ def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
             cache.append(worker.claim(1, evict=lambda: cache.pop(0)))
             time.sleep(0.02)
         assert len(cache) == 1200
+        assert (hung.disk / "policy.json").read_bytes() == saved, "its disk did not hang"
     finally:
         hung.kill()
 
@@ -138,6 +140,8 @@ def test_a_manager_whose_disk_hangs_stops_when_told(configure):
         lambda: (hung.disk / "policy.json").exists() and "quota" in (hung.disk / "policy.json").read_text()
     )
     hang_disk(hung)
+    saved = (hung.disk / "policy.json").read_bytes()
     cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")
     time.sleep(1.5)
     assert hung.stop() == 0
+    assert (hung.disk / "policy.json").read_bytes() == saved, "its disk did not hang"
