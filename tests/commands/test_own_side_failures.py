@@ -1,4 +1,4 @@
-"""What a program's own machine refuses it is reported as that, and neither aborts it nor is laid to a device."""
+"""What a program's own machine refuses it is named. It aborts nothing, and no device is blamed."""
 
 import errno
 import os
