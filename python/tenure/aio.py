@@ -72,9 +72,12 @@ async def _call(start: Callable[[Completions], int | list[Any]], *, sees_end: bo
     calls = _current_calls()
     started = start(calls.completions)
     box = started if isinstance(started, list) else await _wait(calls, started, sees_end)
-    if isinstance(box[0], BaseException):
-        raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
-    return box.pop()
+    try:
+        if isinstance(box[0], BaseException):
+            raise box[0]
+        return box[0]  # pop() allocates, and so could fail a call that has succeeded
+    finally:
+        box.clear()  # kept in this frame, an exception would form a cycle that holds the caller's claims
 
 
 async def _wait(calls: _Calls, serial: int, sees_end: bool) -> list[Any]:

@@ -20,6 +20,15 @@ def test_any_allocation_may_fail(configure, transport, way, lasts):
     cluster.audit()
 
 
+@pytest.mark.parametrize("lasts", [0, 1])
+@pytest.mark.parametrize("way", ["blocking", "asyncio"])
+def test_any_allocation_may_fail_in_python(configure, way, lasts):
+    cluster = configure(hosts=1, size="2GiB").start()
+    script, env = ROOT / "tests/heap/python_calls.py", {"LD_PRELOAD": str(BUILD / "test/libshort_heap.so")}
+    assert int(run(sys.executable, script, cluster.dir, way, lasts, env=env, timeout=300).stdout) > 100
+    cluster.audit()
+
+
 def test_the_programs_new_handler_is_kept(one_cluster):
     env = {"TENURE_DIR": str(one_cluster.dir)}
     assert (
