@@ -9,6 +9,7 @@ struct Permit {
   uint64_t block = 0;
   uint64_t word = 0;
   uint64_t era = 0;
+  bool operator==(const Permit&) const = default;
 };
 
 // Some bytes of a permit's block.

@@ -9,6 +9,7 @@ import threading
 import pytest
 
 import tenure
+from faults import Cuts
 from harness import BLOCK, wait_until
 
 
@@ -108,3 +109,53 @@ def test_a_bad_permit_is_a_bad_argument(one_cluster):
         worker.load(BLOCK, 1, permit=claim.permit())
     with pytest.raises(ValueError, match="has no block 1"):
         claim.permit(1)
+
+
+def is_dead(permit, worker):
+    with contextlib.suppress(tenure.NotOwner):
+        worker.store(0, b"late", permit=permit)
+        return False
+    return True
+
+
+def test_an_evicted_claims_permit_fails_in_a_sibling_and_its_successors_works(configure):
+    cluster = configure(hosts=1, size="16MiB").start()
+    reserve, sibling, held, victims = cluster.connect(0).reserve(2), cluster.connect(0), [], []
+
+    def evict():
+        victims.append(held[0].permit())
+        return held.pop(0)
+
+    for _ in range(200):  # so that the narrow build's generations wrap
+        held.append(reserve.take(evict=evict))
+        assert not is_dead(held[-1].permit(), sibling)
+        while victims:
+            assert is_dead(victims.pop(), sibling)
+
+
+def test_a_dropped_claims_permit_fails_in_a_sibling_that_joined_the_next_agent(configure):
+    cluster = configure(hosts=1)
+    cuts = Cuts(cluster)
+    owner = cluster.start().connect(0)
+    claim = owner.claim(1)
+    permit = claim.permit()
+    cluster.agents[0].restart()
+    sibling = cluster.connect(0)
+    assert not is_dead(permit, sibling)
+    with cuts.cut("worker", owner.slot):
+        del claim
+        assert is_dead(permit, sibling)
+
+
+def test_a_drop_ends_the_permits_of_all_its_blocks_and_revives_none(configure):
+    cluster = configure(hosts=1, size="1GiB")
+    cuts = Cuts(cluster)
+    owner = cluster.start().connect(0)
+    sibling, large = cluster.connect(0), owner.claim(512)
+    large.release_blocks([large.blocks[200]])
+    small = owner.claim(1, wait=True)
+    permits = [small.permit(), *(large.permit(index) for index in range(512) if index != 200)]
+    assert not any(is_dead(permit, sibling) for permit in permits)
+    with cuts.cut("worker", owner.slot):
+        del small, large
+        assert all(is_dead(permit, sibling) for permit in permits)

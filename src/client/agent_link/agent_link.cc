@@ -62,6 +62,7 @@ void AgentLink::Parts::connect() {
 void AgentLink::Parts::join() {
   Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}};
   fields["testifies"] = true;
+  fields["permits"] = true;
   if (head) fields["head"] = *head;
   post(socket, "join", std::move(fields));
 }
@@ -107,6 +108,9 @@ void AgentLink::Parts::receive() {
       }
       stand_in->update(grant);
       events.granted(grant);
+    } else if (letter->type == "permits" && events.shared_permits) {
+      if (!letter->passed) return hang_up(kNoDescriptor, false);
+      events.shared_permits(std::move(letter->passed));
     } else if (letter->type == "ring" && events.rung) {
       events.rung(fields.at("device"));
     } else if (letter->type == "ask") {

@@ -14,7 +14,8 @@ class AgentLink {
  public:
   struct Events {
     std::function<void(const Grant&)> granted;
-    std::function<void(DeviceIndex)> rung;  // there may be offers or release requests on that device
+    std::function<void(Fd)> shared_permits;  // the file in which the host's workers mark dropped claims
+    std::function<void(DeviceIndex)> rung;   // there may be offers or release requests on that device
     // The agent is not there, or refuses (`lasting`: as with 32 workers already). The link keeps trying.
     std::function<void(const std::string& why, bool lasting)> failed;
     // The agent asks on an operator's behalf: "metrics" or "holdings".

@@ -92,8 +92,8 @@ std::vector<uint64_t> Claim::held_blocks() const {
 }
 
 Permit Claim::permit(size_t index) const {
-  const Word word = entry_at(holding_, index).word;
-  return {block(index), word.bits(), holding_->tenancy->session.era()};
+  entry_at(holding_, index);
+  return engine().dropped_permits().issue(*holding_, index);
 }
 
 void Claim::write(uint64_t offset, std::span<const std::byte> data, Timeout timeout) {

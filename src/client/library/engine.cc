@@ -50,6 +50,7 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
       });
     }
   };
+  events.shared_permits = [this](Fd file) { dropped_permits_.use(std::move(file)); };
   events.rung = [this](DeviceIndex device) {
     shared_loop_.mutex.assume_held();
     core_.extents().ring(raw(device));

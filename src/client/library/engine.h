@@ -6,6 +6,7 @@
 
 #include "client/agent_link/agent_link.h"
 #include "client/library/cancellation.h"
+#include "client/library/dropped_permits.h"
 #include "client/library/shared_loop.h"
 #include "client/worker/front/headroom.h"
 #include "client/worker/worker_core.h"
@@ -121,12 +122,15 @@ class Engine : public std::enable_shared_from_this<Engine> {
   BlockCount evicted() const { return stock_.evicted(); }
   void drop(worker::Stock::Drop drop) {
     if (inert()) return;
+    if (drop.holding->permits == worker::Holding::Permits::kIssued) dropped_permits_.end(*drop.holding);
     if (const worker::Stock::Duty duty = stock_.drop(drop); duty.wake) wake();
   }
   void wake() {
     const CancellationHeldOff held_off;
     shared_loop_.wake();
   }
+
+  const DroppedPermits& dropped_permits() const { return dropped_permits_; }
 
   static Engine* of(const worker::Holding& holding) { return static_cast<Engine*>(holding.library.get()); }
   Claim to_claim(worker::Holding* detached) {
@@ -257,6 +261,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   SharedLoop shared_loop_{core_};
   worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
   worker::Stock& stock_ = core_.stock();
+  DroppedPermits dropped_permits_;
   std::shared_ptr<Listener> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;

@@ -285,6 +285,7 @@ void WorkerCore::release_part(const Handle& handle, std::span<const PoolBlock> b
     handle->extras->gaps[index] = true;
     part.push_back(entry);
   }
+  if (!part.empty()) handle->released_in_part = true;
   free_when_drained(handle, std::move(part), runtime_.now() + timeout, std::move(done));
 }
 
@@ -310,6 +311,7 @@ Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
   }
   const Handle joined = ledger_.add(tenancy, std::move(entries));
   inherit_tags(*joined, holdings);
+  joined->permits = Holding::Permits::kIssued;  // its parts can issue them, even from now on
   for (const Handle part : holdings) {
     if (part->accesses > 0) inherit_accesses(joined, part);
   }

@@ -270,6 +270,10 @@ void Daemon::handle(Peer& peer, Letter& letter) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
                 fit(fields.at("version"), sizeof(SlotLabel::version))});
     if (peer.joined && fields.value("testifies", false)) pass_testimonies(peer);
+    if (peer.joined && fields.value("permits", false) &&
+        !post(peer.socket, "permits", Json::object(), folder_.permits())) {
+      hang_up(peer.socket);
+    }
   } else if (letter.type == "lost" && peer.joined) {
     agent_.end_tenancy(peer.use, {.device = fields.at("id"),
                                   .incarnation = fields.at("incarnation"),

@@ -119,7 +119,8 @@ RunFolder::RunFolder(std::filesystem::path folder, Head head)
     : folder_(std::move(folder)),
       head_(head),
       boot_(boot_id().substr(0, 36)),
-      own_lock_(lock_folder(folder_)) {}
+      own_lock_(lock_folder(folder_)),
+      permits_(open_file(folder_ / "permits", O_RDWR | O_CREAT)) {}
 
 State RunFolder::load() {
   const std::filesystem::path file = folder_ / kStateFile;

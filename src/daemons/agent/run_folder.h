@@ -35,6 +35,8 @@ class RunFolder {
   Fd make_lock(Use use);  // opened anew, so that a lock on it goes with the worker
   bool is_locked(Use use) const;
   void remove_lock(Use use);
+  // The file in which the host's workers mark the permits of dropped claims.
+  const Fd& permits() const { return permits_; }
 
   // The file stays when its worker ends, and the slot's next worker takes it over.
   Fd open_testimonies(Slot slot);
@@ -55,6 +57,7 @@ class RunFolder {
   const Head head_;
   const std::string boot_;
   Fd own_lock_;
+  const Fd permits_;
   // Kept open, so that neither a shortage of descriptors nor `rm` looks like a death.
   std::map<Use, WorkerFile> locks_;
   std::array<std::shared_ptr<Testimonies>, kMaxSlots> testimonies_;

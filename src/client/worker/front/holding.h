@@ -19,6 +19,8 @@ struct Holding {
     std::coroutine_handle<> coroutine;
   };
 
+  enum class Permits : uint8_t { kNone, kIssued, kEnded };
+
   // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
   struct Extras {
     std::shared_ptr<Origin> origin;  // the offer that it came from, if any
@@ -40,6 +42,8 @@ struct Holding {
   std::atomic<uint32_t> handles = 0;
   std::atomic<bool> let_go = true;
   bool condemned = false;  // under the ledger's lock: a drop of it waits for the middle
+  std::atomic<Permits> permits = Permits::kNone;
+  std::atomic<bool> released_in_part = false;  // if so, a drop's thread may ask holds()
   uint32_t accesses = 0;
 
   uint32_t add_handles(int change) {
@@ -227,6 +231,8 @@ class HoldingLedger {
   void publish(Holding& holding) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock) {
     holding.id = ++ids_;
     holding.condemned = false;
+    holding.permits.store(Holding::Permits::kNone, std::memory_order_relaxed);
+    holding.released_in_part.store(false, std::memory_order_relaxed);
     holding.handles.store(1, std::memory_order_relaxed);
     holding.let_go.store(false, std::memory_order_relaxed);
     if (notes_places_) note_places(holding);

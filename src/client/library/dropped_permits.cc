@@ -1,0 +1,79 @@
+#include "client/library/dropped_permits.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "client/library/cancellation.h"
+
+namespace tenure::library {
+namespace {
+
+using worker::Holding;
+
+Permit permit_for(const Holding& holding, const worker::TableEntry& entry) {
+  const worker::DeviceSession& session = holding.tenancy->session;
+  return {session.pool_block(entry.block), entry.word.bits(), session.era()};
+}
+
+uint64_t mark_of(const Permit& permit) { return permit.word ^ permit.era; }
+off_t place_of(uint64_t block) { return static_cast<off_t>(block * sizeof(uint64_t)); }
+
+}  // namespace
+
+void DroppedPermits::use(Fd file) {
+  if (file_) return void(dup3(file.get(), file_.get(), O_CLOEXEC));  // other threads may be using that number
+  file_ = std::move(file);
+  fd_ = file_.get();
+}
+
+Permit DroppedPermits::issue(Holding& holding, size_t index) const {
+  const Permit permit = permit_for(holding, holding.entries[index]);
+  auto before = Holding::Permits::kNone;
+  holding.permits.compare_exchange_strong(before, Holding::Permits::kIssued);
+  const bool held = before != Holding::Permits::kEnded && !holding.let_go;
+  if (held && has(permit)) put(permit.block, std::array<uint64_t, 1>{});  // the generation has wrapped
+  return permit;
+}
+
+void DroppedPermits::end(Holding& holding) const {
+  // In these cases the blocks may be another claim's by now.
+  if (holding.permits.exchange(Holding::Permits::kEnded) == Holding::Permits::kEnded || holding.let_go ||
+      holding.tenancy->session.lost()) {
+    return;
+  }
+  std::array<uint64_t, 128> marks{};  // of a run of blocks, which go in one write
+  uint64_t first = 0;
+  size_t count = 0;
+  for (size_t index = 0; index < holding.entries.size(); ++index) {
+    const Permit permit = permit_for(holding, holding.entries[index]);
+    // The mark of a gap's block may be another claim's. A hand-over's gaps have no word.
+    if (permit.word == 0 || (holding.released_in_part && !holding.holds(index))) continue;
+    if (count == marks.size() || permit.block != first + count) {
+      put(std::exchange(first, permit.block), std::span(marks).first(std::exchange(count, 0)));
+    }
+    marks[count++] = mark_of(permit);
+  }
+  put(first, std::span(marks).first(count));
+}
+
+bool DroppedPermits::has(const Permit& permit) const {
+  const CancellationHeldOff held_off;
+  uint64_t mark = 0;
+  return pread(fd_, &mark, sizeof mark, place_of(permit.block)) == sizeof mark && mark != 0 &&
+         mark == mark_of(permit);
+}
+
+void DroppedPermits::put(uint64_t first_block, std::span<const uint64_t> marks) const {
+  rlimit limit{};  // a write past it would raise SIGXFSZ
+  if (marks.empty() || getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
+      std::cmp_greater(place_of(first_block + marks.size()), limit.rlim_cur)) {
+    return;
+  }
+  const CancellationHeldOff held_off;
+  std::ignore = pwrite(fd_, marks.data(), marks.size_bytes(), place_of(first_block));
+}
+
+}  // namespace tenure::library
