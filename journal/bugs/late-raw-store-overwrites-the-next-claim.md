@@ -19,4 +19,6 @@ in a block that the host had claimed meanwhile. Doing this for every raw store w
 **Cost.** One entry in a map for each own block that such a store touches. A claim leaves only after its raw stores, as it does after its writes. A raw store to any other block takes a second round trip,
 and if the sibling releases one of its blocks meanwhile it may land in part.
 
+Since then, [a raw store reaches no sibling's block](../raw-stores-and-permits.md), and that second round trip is gone.
+
 **Test.** `LateStore.*`, with one case for each way in which a block leaves, and `StoreToASibling.*`.

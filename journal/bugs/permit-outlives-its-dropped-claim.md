@@ -1,6 +1,6 @@
 # A permit outlived its dropped claim
 
-**Found by** a model that followed the other models' leads. **It is mended in part.**
+**Found by** a model that followed the other models' leads.
 
 **How it showed.** Straight after a claim was dropped, 50 of 50 stores through its permit were acknowledged, in its own worker and in a sibling.
 
@@ -11,9 +11,11 @@ it fails for all.
 
 **Cost.** An access through one of the worker's own permits scans its unanswered releases.
 
-**What remains.** Until the release or renewal has reached the device, a sibling's access still succeeds. So may the worker's own, while the block's renewal or an earlier access is under way. It reaches only the dropped claim's bytes, which are then blanked.
+**What remained in 0.4.0.** Until the release or renewal has reached the device, a sibling's access still succeeds. So may the worker's own, while the block's renewal or an earlier access is under way. It reaches only the dropped claim's bytes, which are then blanked.
 Shutting a sibling out takes a round trip, and a drop must not wait for one: it runs in destructors, and during outages. `release()` does wait.
 Sending the release sooner only narrows the gap: the sibling has its own connection, so its store can overtake any message that the drop has not seen answered. Only memory that the host's workers share could tell it in time,
 and [the attempt at that](take-reads-an-earlier-raw-store.md) refused all 50 stores, but failed after a restart of the agent and kept some programs from connecting.
 
-**Tests.** `LettingGo.ADroppedClaimsPermitFailsAndItsBlockIsFreeByThen`, and `fails_in_a_sibling` in `test_open_library.py`, which is expected to fail.
+**The second fix.** A drop [marks its permits in a file](../raw-stores-and-permits.md#dropped-permits) that the host's workers share, and each access by permit looks there first.
+
+**Tests.** `LettingGo.ADroppedClaimsPermitFailsAndItsBlockIsFreeByThen`, `Library.ADroppedClaimsPermitFailsInASibling` and `test_raw_stores.py`.

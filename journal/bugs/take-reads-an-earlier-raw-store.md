@@ -1,6 +1,6 @@
 # A take can read an earlier raw store
 
-**Found by** a model that tested how room is made. **It is open.**
+**Found by** a model that tested how room is made. It is mended: [a raw store reaches only its own worker's claims](../raw-stores-and-permits.md). What follows is why 0.4.0 left it open.
 
 **How it shows.** A claim is released, and a reserve gets its block. A raw store by any worker of the host to that address is then acknowledged, and a later take reads those bytes in place of zeros.
 
@@ -27,4 +27,4 @@ The cost to a take was lost in the noise of a busy machine. No form of it protec
 
 A store that was made while its block was still in a claim [cannot do this](late-raw-store-overwrites-the-next-claim.md), however late it arrives. Nor can any store by permit.
 
-**Test,** expected to fail: `no_earlier_raw_store` in `test_open_library.py`.
+**Tests.** `RawStores.*` and `test_raw_stores.py`.
