@@ -64,7 +64,8 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
         self._layout = digest(*model, direct, rank, tokens_alone, version_of("sglang"))
         self._cache = PromptCache(namespace=namespace, **cache_options(extra))
-        self._direct = direct
+        # An SGLang that lacks that interface passes tensors, whatever the option says.
+        self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
