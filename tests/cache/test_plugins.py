@@ -736,8 +736,11 @@ def test_sglang_reads_its_flags_as_typed_and_warns_only_of_names_that_nobody_kno
     assert '"max_size" in the extra config is no option' in caplog.text
 
 
-def test_sglang_refuses_a_pool_whose_pages_it_could_not_move(make_storage):
+def test_sglang_refuses_a_pool_whose_pages_it_could_not_move(make_storage, monkeypatch):
     pool = SimpleNamespace(dtype="float16", page_size=4)
+    without_v1 = make_storage(pool, interface_v1=1)
+    assert without_v1.set("a", Tensor(np.ones(8)))
+    monkeypatch.setattr(type(without_v1).__base__, "batch_set_v1", None, raising=False)
     with pytest.raises(ValueError, match=r"get_page_buffer_meta.*interface_v1"):
         make_storage(pool, interface_v1=1)
     assert make_storage(pool, interface_v1=0).set("a", Tensor(np.ones(8)))
