@@ -24,7 +24,8 @@ class ExtentOperator {
   ExtentOperator(Runtime& runtime, control::Operator& pool, size_t devices, const ManagersKey& managers_key)
       : runtime_(runtime), pool_(pool), devices_(devices), key_(managers_key) {}
 
-  Task<Extent> add(Head head, AddOrder order);
+  // It waits for up to `patience` while the managers make room.
+  Task<Extent> add(Head head, AddOrder order, Duration patience = {});
 
   struct Posted {
     DeviceIndex device{};
@@ -65,6 +66,7 @@ class ExtentOperator {
   // left of them is then unknown.
   Task<> list_device(DeviceIndex device, control::Heads heads, std::set<uint32_t>* orders, Listing& listing);
 
+  Task<Extent> add_now(Head head, const AddOrder& order, bool strict);
   Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
   Task<size_t> count_adds(Head head, std::string id);
   Task<bool> is_only_add(Head head, std::string id);

@@ -53,7 +53,7 @@ Fabric::~Fabric() = default;
 
 Extent Fabric::add(const std::string& host, const AddOrder& order, Timeout timeout) {
   Call call(parts_->client);
-  return parts_->run(call.extents.add(call.head(host), order), timeout);
+  return parts_->run(call.extents.add(call.head(host), order, checked_timeout(timeout) / 2), timeout);
 }
 
 uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Timeout wait) {

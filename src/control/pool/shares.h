@@ -24,14 +24,21 @@ using QuotaWants = std::multimap<Head, QuotaWant>;  // each head's in the order 
 // An operator has no worker's record, so an add leaves its want on the device, and every round serves it from
 // there. It is a hint, which another head's may replace.
 struct AddWant {
+  enum class Lack : uint16_t { kPartOfQuota, kRoom, kRun };
+
+  bool stands_at(DeviceTime now) const { return now < until && until <= now + kLasts; }
+
   DeviceTime until{};
-  uint32_t total = 0;  // what the head holds there once it has the extent, which thus ends the want
+  // For a part: what the head holds there once it has the extent, which thus ends the want. Otherwise its
+  // size.
+  uint32_t total = 0;
   Head head{};
-  uint16_t unused = 0;
+  Lack lack{};
 
   using Table = std::array<AddWant, 8>;  // the last words of ControlHeader::managers
   static constexpr Duration kLasts = 10s;
-  static size_t offset_of(Head head) {  // in the header
+  static constexpr Duration kLackLasts = 1s;  // of room or a run: the add says so again while it waits
+  static size_t offset_of(Head head) {        // in the header
     constexpr size_t kEnd = offsetof(ControlHeader, managers) + sizeof(ControlHeader::managers);
     return kEnd - sizeof(Table) + raw(head) % std::tuple_size_v<Table> * sizeof(AddWant);
   }

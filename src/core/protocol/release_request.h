@@ -17,13 +17,16 @@ struct Request {
   Block first{};  // with `count`, for kRange and kDefragment
   uint32_t count = 0;
   Wish wish{};
-  std::array<uint8_t, 3> zero{};
+  uint8_t cleared = 0;  // 1 for kDefragment, if the place is a Clearing
+  std::array<uint8_t, 2> zero{};
   // For kAmount, unless a command of 0.3.0 made it: the same in each device's copy. The copies are one
   // request, which goes by kept_in_all(), since a worker may give back blocks of any device.
   uint32_t order = 0;
   Tag tag;
-  std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding here
-  DeviceTime written{};                    // equal to `until` once the rest is stored
+  // For kAmount: what each slot may go on holding here. For kDefragment: not 0 for the slot that wants the
+  // run.
+  std::array<uint32_t, kMaxSlots> keep{};
+  DeviceTime written{};  // equal to `until` once the rest is stored
 
   bool concerns(Incarnation live) const { return incarnation == Incarnation{} || incarnation == live; }
 

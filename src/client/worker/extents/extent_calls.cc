@@ -295,7 +295,7 @@ void ExtentCalls::ring_all() {
 
 void ExtentCalls::ring(size_t device) {
   std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
-  if (closed_ || device >= router_.devices() || (accepting_.empty() && !reads_requests())) return;
+  if (closed_ || device >= router_.devices() || (accepting_.empty() && !hears_rings())) return;
   devices_[device].rung = true;
   if (!devices_[device].reading) read_device(device);
 }
@@ -311,13 +311,14 @@ Job ExtentCalls::read_device(size_t device) {
   while (std::exchange(here.rung, false) && router_.is_live(device)) {
     const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
     // Where it holds nothing, nothing can be asked of it.
-    const bool may_be_asked = reads_requests() && router_.held(device) > 0;
+    const bool may_be_asked = hears_rings() && router_.held(device) > 0;
     Task<> asking =
         may_be_asked ? here.requests.read(tenancy, askable_, here.returning, watchers_, listener_) : Task<>();
     if (!accepting_.empty()) co_await read_offers(tenancy, here.ready);
     if (may_be_asked) co_await asking;
   }
   here.reading = false;
+  if (accepting_.empty() && !reads_requests()) co_return;
   here.poll = runtime_.after(accepting_.empty() ? offers::kRequestPoll : kAcceptPoll,
                              [this, device] { ring(device); });
 }

@@ -142,6 +142,7 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& work
   bool all_listed = true;
   for (const Request& request : requests) {
     if (request.wish == Wish::kAmount && !allowance(request, session.identity())) continue;
+    if (request.wish == Wish::kDefragment && request.keep[raw(session.identity().slot)] != 0) continue;
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.
@@ -156,12 +157,13 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& work
     if (!is_new && waits) continue;
 
     told.at = now;
+    const Instant until = now + (request.until - session.claims().device_time());
+    if (request.cleared != 0) tenancy->outbox.vacate(request.first, request.count, until);
     for (const Watcher& watcher : watchers) watcher(*tenancy, request);
     if (!listener) {
       told_.erase(place);  // so that a listener which comes late hears it at once
       continue;
     }
-    const Instant until = now + (request.until - session.claims().device_time());
     uint64_t* newest = &told.newest_claim;
     if (request.order != 0) {
       Askable::Order& order = worker.orders[request.order];

@@ -45,8 +45,15 @@ void Outbox::send_and_answer(Instant deadline, Done<bool> done) {
 
 void Outbox::hold(std::span<const TableEntry> entries) {
   if (session_.lost()) return;
-  if (std::ranges::any_of(entries, [this](const TableEntry& entry) { return search_.avoids(entry.block); })) {
-    return release(entries, Instant::max(), [](const Result<bool>&) {});
+  const auto is_asked_for = [this](const TableEntry& entry) { return search_.avoids(entry.block); };
+  std::vector<TableEntry> others;
+  if (std::ranges::any_of(entries, is_asked_for)) {
+    std::vector<TableEntry> asked_for;
+    std::ranges::partition_copy(entries, std::back_inserter(asked_for), std::back_inserter(others),
+                                is_asked_for);
+    release(asked_for, Instant::max(), [](const Result<bool>&) {});
+    if (others.empty()) return;
+    entries = others;
   }
   if (held_.size() == 0) {
     session_.claims().before_next_request([this] {
@@ -55,6 +62,15 @@ void Outbox::hold(std::span<const TableEntry> entries) {
   }
   held_.push(entries);
   young_ += entries.size();
+}
+
+void Outbox::vacate(Block first, BlockCount blocks, Instant until) {
+  std::vector<PoolBlock> mine;
+  session_.for_each_mine(raw(first), std::min(raw(first) + blocks, session_.layout().blocks),
+                         [&](Block block) { mine.push_back(session_.pool_block(block)); });
+  if (mine.empty()) return;
+  search_.avoid(mine, until);
+  if (has([this](const TableEntry& entry) { return search_.avoids(entry.block); })) send();
 }
 
 void Outbox::let_leave(BlockCount blocks) {

@@ -44,6 +44,8 @@ class Outbox {
   void expect_renewal() { renewed_at_ = session_.runtime().now(); }
   // For a second, held blocks are only freed.
   void stop_renewing();
+  // Until then, the worker's blocks in that place are freed as it lets go of them, and not renewed.
+  void vacate(Block first, BlockCount blocks, Instant until);
 
   std::span<const TableEntry> held() const { return held_.all(); }
   // It begins with the blocks that are spare or coming.

@@ -1,0 +1,42 @@
+// The place on a device that is being emptied for one contiguous claim or extent. The summaries hide its free
+// blocks, until all are free and that party looks. It lapses by itself, and bears on no safety.
+#pragma once
+
+#include "core/protocol/layout.h"
+
+namespace tenure {
+
+// Managers CAS it, as ControlHeader::clearing. All zeros is none.
+struct Clearing {
+  using Party = uint16_t;
+  static constexpr Party party_of(Head head, Slot slot) { return Layout::slot_index(head, slot); }
+  static constexpr Party kFirstAdd = kMaxHeads * kMaxSlots;
+  static constexpr Party add_to(Head head) { return kFirstAdd + raw(head); }
+
+  static constexpr uint32_t kGroup = Mark::kBlocks;
+  static constexpr Duration kTick = 128ms;
+  static constexpr uint64_t kLife = 5;  // ticks
+  static constexpr uint64_t kTickMask = (1 << 15) - 1;
+  static constexpr uint64_t tick_of(DeviceTime time) { return time.time_since_epoch() / kTick & kTickMask; }
+
+  // The reader's time may be a little behind the writer's.
+  constexpr bool stands_at(DeviceTime now) const {
+    return groups > 0 && ((tick_of(now) + 1 - renewed) & kTickMask) <= kLife;
+  }
+  constexpr bool has(uint32_t group) const { return group >= first_group && group - first_group < groups; }
+  constexpr Block first() const { return Block{} + BlockCount{first_group} * kGroup; }
+  constexpr BlockCount blocks() const { return BlockCount{groups} * kGroup; }
+
+  uint64_t first_group : 21 = 0;
+  uint64_t groups : 12 = 0;
+  uint64_t party : 16 = 0;
+  uint64_t renewed : 15 = 0;  // tick_of()
+};
+
+static_assert(sizeof(Clearing) == sizeof(uint64_t) && kMaxPoolBlocks / Clearing::kGroup <= 1 << 21);
+
+constexpr Address clearing_at(const Layout& layout) {
+  return layout.header.start + offsetof(ControlHeader, clearing);
+}
+
+}  // namespace tenure

@@ -1,0 +1,116 @@
+"""Room is made in a full pool for a contiguous claim that waits, and for an extent."""
+
+import contextlib
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tenure
+from faults import paused
+from harness import wait_until
+
+pytestmark = pytest.mark.release_only
+
+
+def test_a_waiting_run_gets_room_from_a_cache_that_evicts(configure):
+    cluster = configure(size="16GiB").start()
+    worker, chance = cluster.connect(0), random.Random(1)
+    held = [worker.claim(4, wait=True) for _ in range(2048)]
+
+    def any_victim():
+        return held.pop(chance.randrange(len(held)))
+
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(cluster.connect(1).claim, 512, contiguous=True, wait=True, timeout=10)
+        while not run.done():
+            with contextlib.suppress(tenure.Refused):
+                held.append(worker.claim(4, evict=any_victim))
+    assert run.exception() is None
+
+
+def added(fabric, head, blocks):
+    with contextlib.suppress(tenure.Refused):
+        return fabric.add(head, "weights", blocks)
+    return None
+
+
+def test_an_extent_gets_room_from_its_hosts_cache(configure):
+    cluster = configure().start()
+    cluster.tenure("quota", 1, "128MiB")
+    cache, fabric = cluster.connect(1, cache=True), tenure.Fabric(cluster.dir)
+    held, requests = [cache.claim(wait=True) for _ in range(64)], cache.release_requests()
+
+    def answered_and_added():
+        if request := requests.get(0):
+            del held[: request.amount]
+        return added(fabric, 1, 8)
+
+    wait_until(answered_and_added, timeout=5)
+
+
+@contextlib.contextmanager
+def evicting_caches(cluster, how, heads):
+    """They fill the pool, and evict at random."""
+    done = threading.Event()
+
+    def keep_inserting(head):
+        worker, chance, held = cluster.connect(head), random.Random(head), []
+        insert = worker.claim if how == "claim" else worker.reserve().take
+        while not done.wait(0.001):
+            for _ in range(20):
+                with contextlib.suppress(tenure.Refused):
+                    held.append(
+                        insert(4, evict=lambda: held.pop(chance.randrange(len(held))) if held else None)
+                    )
+
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as stack:
+        stack.callback(done.set)
+        inserting = threads.map(keep_inserting, heads)
+        wait_until(lambda: cluster.status()["free"] < 64)
+        yield
+    list(inserting)
+
+
+@pytest.mark.parametrize("devices", [1, 4])
+@pytest.mark.parametrize("how", ["claim", "take"])
+def test_each_of_several_waiting_runs_gets_its_turn(configure, how, devices):
+    cluster = configure(hosts=4, size="16GiB", devices=devices).start()
+
+    def wait_for_a_run(head, blocks):
+        return cluster.connect(head).claim(blocks, contiguous=True, wait=True, timeout=60)
+
+    with evicting_caches(cluster, how, [0, 1]), ThreadPoolExecutor() as threads:
+        runs = list(threads.map(wait_for_a_run, [1, 2, 3], [100, 512, 600]))
+    assert [run.blocks[-1] + 1 - run.blocks[0] for run in runs] == [100, 512, 600]
+
+
+@pytest.mark.parametrize("devices", [1, 4])
+@pytest.mark.parametrize("contiguous", [False, True])
+def test_one_add_gets_room_from_caches_that_evict(configure, contiguous, devices):
+    cluster = configure(size="16GiB", devices=devices).start()
+    with evicting_caches(cluster, "claim", [0]):
+        tenure.Fabric(cluster.dir).add(1, "weights", 512, contiguous=contiguous, timeout=120)
+    assert len(cluster.connect(1).accept("weights").blocks) == 512
+
+
+@pytest.mark.parametrize("fate", ["killed", "paused"])
+def test_room_is_kept_for_a_run_only_while_its_worker_runs(configure, fate):
+    cluster = configure(hosts=3, size="4GiB").start()
+    holder, other, waiter = cluster.connect(0), cluster.connect(1), cluster.spawn_worker(2)
+    held, requests = holder.claim(2048, contiguous=True), holder.release_requests()
+    held.release_blocks([block for block in range(2048) if block % 512 != 0])
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as stack:
+        stack.callback(waiter.kill)
+        threads.submit(waiter.execute, "worker.claim(512, contiguous=True, wait=True, timeout=100)")
+
+        def gets_all_free_blocks():
+            with contextlib.suppress(tenure.Refused):
+                return other.claim(2044).release()
+            return False
+
+        assert requests.get(30).to_defragment
+        wait_until(lambda: not gets_all_free_blocks())
+        waiter.kill() if fate == "killed" else stack.enter_context(paused(waiter))
+        wait_until(gets_all_free_blocks)
