@@ -24,7 +24,7 @@ QUICK = {
     "rollback": ["MARKS=6"],
     "witness": ["CALLS=6"],
     "late": ["CALLS=3", "CALLS=3 OLD=1"],
-    "leaps": ["CHANGES=8"],
+    "quorum": ["FAULTS=2", "MOVE=1", "N=3 LEAVE=0", "CHANGES=2 LEAVE=0", "N=1 FAULTS=4 MOVE=1"],
 }
 LONG = {
     "core": ["OPS=3 FAULTS=2", "OPS=2 FAULTS=3", "OPS=4 FAULTS=1 WRAP=1", "OPS=5 FAULTS=1"],
@@ -40,7 +40,17 @@ LONG = {
     "rollback": ["MARKS=7"],
     "witness": ["CALLS=8"],
     "late": ["CALLS=4", "CALLS=5 OLD=1"],
-    "leaps": ["CHANGES=14"],
+    "quorum": [
+        "FAULTS=4",
+        "FAULTS=4 MOVE=1",
+        "CHANGES=2 FAULTS=3 LEAVE=0",
+        "CHANGES=3 FAULTS=1 LEAVE=0",
+        "N=3 FAULTS=1",
+        "N=3 FAULTS=1 MOVE=1",
+        "N=3 FAULTS=4 LEAVE=0",
+        "N=3 CHANGES=2 FAULTS=1 LEAVE=0",
+        "N=4 LEAVE=0",
+    ],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.
 BOUNDS = {
@@ -57,6 +67,13 @@ BOUNDS = {
     "acceptor_frees_won": "OFFERS=1 ACCEPTS=1",
     "one_cas_a_word": "BLOCKS=1 FAULTS=2",
     "withdraw_record_first": "OFFERS=1 ACCEPTS=1",
+    "cold_needs_all": "N=3 LEAVE=0",
+    "read_quorum": "N=3 LEAVE=0",
+    "floor_is_read": "CHANGES=2 LEAVE=0",
+    "floor_is_saved": "N=3 CHANGES=2 FAULTS=1 LEAVE=0",
+    "named_only": "MOVE=1",
+    "joiner_counts": "MOVE=1",
+    "few_disks_go_back": "FAULTS=3 LEAVE=0",
     # The library's way of renewing needs these rules. The others are shown on a way that needs them all.
     "own_slot_only": "WAY=CONFIRMED",
     "live_only": "WAY=CONFIRMED",

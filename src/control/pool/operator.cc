@@ -12,8 +12,6 @@ namespace tenure::control {
 namespace {
 
 constexpr Duration kRetry = 50ms;
-constexpr Duration kDiskPoll = 10ms;
-constexpr Duration kDiskPatience = 500ms;
 constexpr Duration kLongestOvertime = 60s;
 
 using Copies = std::vector<Replica>;
@@ -30,47 +28,20 @@ uint32_t quota_value(std::optional<BlockCount> blocks) {
   return blocks ? *blocks + 1 : 0;
 }
 
-// Gives a setting a value. It does so again if a device that returns turns out to have a higher counter.
-class Assignment {
- public:
-  explicit Assignment(uint8_t author = raw(kOperator)) : author_(author) {}
-
-  // Returns whether it changed the setting.
-  bool apply(const Policy& policy, Setting& setting, uint32_t value) {
-    const bool stands = made_ && setting.value() == value && setting.author() == author_ &&
-                        setting.counter() > policy.pool.counter_floor.counter();
-    if (!stands) setting = policy.successor(setting, author_, value);
-    made_ = true;
-    return !stands;
-  }
-
- private:
-  uint8_t author_;
-  bool made_ = false;
-};
-
-// An edit that gives `value` to the setting that `in` finds.
-auto assign(auto in, uint32_t value) {
-  return [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
-    assignment.apply(policy, std::invoke(in, policy), value);
-  };
+// Gives `value` to the setting that `in` finds.
+Change assignment(auto in, uint32_t value) {
+  return {.numbered = [=](Policy& policy, const Copies& /*copies*/, uint32_t counter) {
+    return assign(std::invoke(in, policy), {counter, raw(kOperator), value});
+  }};
 }
 
-auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
+Change assignment(Head head, Setting HeadPolicy::*field, uint32_t value) {
   check(head);
-  return assign([=](Policy& policy) -> Setting& { return policy.heads[head].*field; }, value);
+  return assignment([=](Policy& policy) -> Setting& { return policy.heads[head].*field; }, value);
 }
 
-// Agents vouch wrongly for a restored device if they were away for all of its lost past, which an absent
-// manager's disk may have. So the first change after such a start leaps. REQUIRES: every device was reached.
-void outrank_a_lost_past(Policy& policy, const Copies& copies) {
-  uint32_t starts = 0;
-  for (const Replica& copy : copies) {
-    if (!copy.serves()) continue;
-    if (copy.trust() == Trust::kSure) return;
-    starts = starts * 31 + static_cast<uint32_t>(copy.start() % 0xFFFFFFFB);
-  }
-  if (policy.pool.counter_floor.value() != starts) policy.leap(starts, latest_time(copies));
+void raise_value(Setting& setting, uint32_t value) {
+  assign(setting, {setting.counter(), setting.author(), value});
 }
 
 // Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
@@ -129,53 +100,33 @@ Task<bool> end_of(Task<bool>& task) {
 
 }  // namespace
 
-std::string ChangeOutcome::shortfall() const {
-  if (unhindered && !complete()) return "Every device answers, but the time ran out; run the command again.";
-  std::string text;
-  for (const Unreached& device : unreached) {
-    text += fmt::format("device {}: {}. ", raw(device.device), explain(device.why));
-  }
-  if (!recorded) return text + "No device is known to have the change; run the command again.";
-  if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
-  if (unshared && unreached.empty()) text += "The quota is not yet shared out; the managers will finish it. ";
-  if (!saved) {
-    text += "No manager has saved it, so it would not outlive the devices' memory; start a manager. ";
-  }
-  if (in_doubt) {
-    text +=
-        "A device has restarted, and neither an agent nor every manager has shown that its policy is the "
-        "latest, so the change could be undone; start every manager, upgrade any of 0.3.0, and run the "
-        "command again. ";
-  }
-  if (!text.empty()) text.pop_back();
-  return text;
-}
-
 Operator::Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key)
     : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
   replicas_.extend(sites);
 }
 
 Task<ChangeOutcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
-  return change(FenceOrder(runtime_, head, cause), false, timeout);
+  return change({.at_once = FenceOrder(runtime_, head, cause), .needs_managers = false}, timeout);
 }
 
 Task<ChangeOutcome> Operator::ban(Head head, Duration timeout) {
-  return change(assign(head, &HeadPolicy::banned, 1), true, timeout);
+  Change what = assignment(head, &HeadPolicy::banned, 1);
+  what.at_once = [=](Policy& policy, const Copies& /*copies*/) { raise_value(policy.heads[head].banned, 1); };
+  return change(std::move(what), timeout);
 }
 
 Task<ChangeOutcome> Operator::unban(Head head, Duration timeout) {
-  return change(assign(head, &HeadPolicy::banned, 0), true, timeout);
+  return change(assignment(head, &HeadPolicy::banned, 0), timeout);
 }
 
 Task<ChangeOutcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
-  return change_quota(head, assign(head, &HeadPolicy::quota, quota_value(blocks)), timeout);
+  return change_quota(head, assignment(head, &HeadPolicy::quota, quota_value(blocks)), timeout);
 }
 
 Task<ChangeOutcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
-  std::vector<Head> all;
-  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) all.push_back(head);
-  return change(assign(&Policy::default_quota, quota_value(blocks)), true, timeout, std::move(all));
+  Change what = assignment(&Policy::default_quota, quota_value(blocks));
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) what.limited.push_back(head);
+  return change(std::move(what), timeout);
 }
 
 Task<ChangeOutcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
@@ -191,7 +142,7 @@ Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Durati
     const Setting before = std::exchange(floor, std::max(floor, Setting(0, 0, generation)));
     if (floor == before) order(policy, copies);
   };
-  return change(std::move(edit), true, timeout);
+  return change({.at_once = std::move(edit)}, timeout);
 }
 
 Task<ChangeOutcome> Operator::set_duty(DeviceIndex device, Duty duty, Duration timeout) {
@@ -234,7 +185,7 @@ Task<ChangeOutcome> Operator::set_silence(Duration silence, Duration timeout) {
     throw std::invalid_argument("the silence timeout must be from 1 second to 24 hours");
   }
   const auto setting = [=](Policy& policy) -> Setting& { return policy.pool.silence_ms; };
-  return change(assign(setting, silence / 1ms), true, timeout);
+  return change(assignment(setting, silence / 1ms), timeout);
 }
 
 Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout) {
@@ -242,22 +193,23 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
     throw std::invalid_argument("a suspension lasts at most 24 hours");
   }
   // The devices' clocks may differ. One that is away gets the end by the first clock that was seen.
-  auto edit = [this, period, ends = runtime_.now() + period, assignment = Assignment(),
-               until = std::optional<uint32_t>()](Policy& policy, const Copies& copies) mutable {
+  auto edit = [this, period, ends = runtime_.now() + period, until = std::optional<uint32_t>()](
+                  Policy& policy, const Copies& copies, uint32_t counter) mutable {
     const auto end_on = [&](const Replica& copy) -> uint32_t {
       const DeviceTime end = copy.heads.now + (ends - runtime_.now());
       return period == 0s ? 0 : std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
     };
-    if (!until) until = end_on(*std::ranges::find_if(copies, &Replica::serves));
+    if (!until) until = end_on(*std::ranges::find_if(copies, &Replica::has_policy));
     Setting& order = policy.pool.suspended_until;
-    assignment.apply(policy, order, *until);
+    if (!assign(order, {counter, raw(kOperator), *until})) return false;
     for (size_t device = 0; device < copies.size(); ++device) {
       Setting& own = policy.devices[device].suspended_until;
       if (!copies[device].ok() || own.counter() == order.counter()) continue;
       own = {order.counter(), order.author(), end_on(copies[device])};
     }
+    return true;
   };
-  return change(edit, true, timeout);
+  return change({.numbered = edit}, timeout);
 }
 
 Task<Status> Operator::sweep(DeviceIndex device, Head head) {
@@ -270,99 +222,62 @@ Task<Status> Operator::sweep(DeviceIndex device, Head head) {
   }
 }
 
-void Operator::note_own(Setting made) {
-  if (is_of_a_removal(made)) overruled_ = std::max(overruled_, made.counter());
+bool Operator::assign_own(Setting& drain, Setting wanted) {
+  const bool stands = assign(drain, wanted);
+  if (stands && is_of_a_removal(wanted)) overruled_ = std::max(overruled_, wanted);
+  return stands;
 }
 
-Operator::Edit Operator::assign_drain(Head head, bool drained, uint8_t author) {
+Change Operator::assign_drain(Head head, bool drained, uint8_t author) {
   check(head);
-  return [=, this, assignment = Assignment(author)](Policy& policy, const Copies& /*copies*/) mutable {
+  Change what{.numbered = [=, this](Policy& policy, const Copies& /*copies*/, uint32_t counter) {
     Setting& quota = policy.heads[head].quota;
     const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
-    if (assignment.apply(policy, quota, drained ? own | HeadPolicy::kDrained : own)) note_own(quota);
+    return assign_own(quota, {counter, author, drained ? own | HeadPolicy::kDrained : own});
+  }};
+  if (!drained) return what;
+  what.at_once = [=, this](Policy& policy, const Copies& /*copies*/) {
+    Setting& quota = policy.heads[head].quota;
+    assign_own(quota,
+               {quota.counter(), std::max(quota.author(), author), quota.value() | HeadPolicy::kDrained});
   };
+  return what;
 }
 
 // A look beforehand would not do: a change that was made from an earlier reading can have the higher counter.
 // But each write to a device is conditional on a reading, and so on a veto.
-Task<ChangeOutcome> Operator::change_quota(Head head, Edit edit, Duration timeout) {
-  return change(std::move(edit), true, timeout, {head},
-                [=, this](const Policy& policy) { refuse_to_undo_removal(policy, head); });
+Task<ChangeOutcome> Operator::change_quota(Head head, Change what, Duration timeout) {
+  what.limited = {head};
+  what.veto = [=, this](const Policy& policy) { refuse_to_undo_removal(policy, head); };
+  return change(std::move(what), timeout);
 }
 
 Task<ChangeOutcome> Operator::change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout) {
-  auto edit = [=, this, assignment = Assignment(author)](Policy& policy, const Copies& /*copies*/) mutable {
-    Setting& setting = policy.devices.at(raw(device)).duty;
-    if (assignment.apply(policy, setting, raw(duty))) note_own(setting);
-  };
-  return change(edit, true, timeout, {}, [=, this](const Policy& policy) {
-    if (duty != Duty::kRemoved) refuse_to_undo_removal(policy, device);
-  });
+  Change what{.numbered = [=, this](Policy& policy, const Copies& /*copies*/, uint32_t counter) {
+    return assign_own(policy.devices.at(raw(device)).duty, {counter, author, raw(duty)});
+  }};
+  if (duty != Duty::kServing) {
+    what.at_once = [=, this](Policy& policy, const Copies& /*copies*/) {
+      Setting& held = policy.devices.at(raw(device)).duty;
+      assign_own(held, {held.counter(), std::max(held.author(), author),
+                        std::max<uint32_t>(held.value(), raw(duty))});
+    };
+  }
+  if (duty != Duty::kRemoved)
+    what.veto = [=, this](const Policy& policy) { refuse_to_undo_removal(policy, device); };
+  return change(std::move(what), timeout);
 }
 
-Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited,
-                                     Replicas::Veto veto) {
+Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {
   ChangeOutcome outcome;
   for (const unsigned device : cluster::in_pool(replicas_.sites()))
     outcome.unreached.push_back({DeviceIndex{} + device});
   const Instant last = runtime_.now() + timeout + kLongestOvertime;
-  Task<bool> pursuit = pursue(std::move(edit), needs_disk, limited, std::move(veto), outcome);
+  Task<bool> pursuit = pursue(replicas_, std::move(what), outcome);
   for (Duration limit = timeout;; limit = kRetry) {
     Task<std::optional<bool>> wait = within(runtime_, limit, end_of(pursuit));
     const std::optional<bool> ended = co_await wait;
     if (ended || !outcome.unhindered || runtime_.now() >= last) co_return outcome;
-  }
-}
-
-Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Replicas::Veto veto,
-                            ChangeOutcome& outcome) {
-  Policy policy;
-  bool saved = false;
-  bool asked_in_vain = false;
-  bool has_reread = !needs_disk;
-  for (;;) {
-    const Copies copies = co_await replicas_.settle(policy, veto);
-    if (!policy.pool.fits(copies.size())) {
-      throw std::runtime_error(
-          fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
-                      policy.pool.split.value(), copies.size()));
-    }
-    outcome.unreached.clear();
-    for (size_t device = 0; device < copies.size(); ++device) {
-      const Status why = copies[device].ok() ? Status::kNotReady : copies[device].heads.status;
-      if (!copies[device].serves() && why != Status::kRemoved)
-        outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
-    }
-    outcome.unhindered = outcome.unreached.empty() && !outcome.in_doubt && !asked_in_vain;
-    // Only a device that has the policy can tell which counter comes next.
-    if (std::ranges::any_of(copies, &Replica::serves)) {
-      const Policy before = policy;
-      if (needs_disk && outcome.unreached.empty()) outrank_a_lost_past(policy, copies);
-      edit(policy, copies);
-      if (policy != before) {
-        outcome.saved = saved = false;
-        outcome.unshared = !limited.empty();
-        continue;
-      }
-      outcome.recorded = true;
-      if (outcome.unshared) {
-        const bool ended = co_await share_out(replicas_, policy, copies, limited);
-        outcome.unshared = !ended || !outcome.unreached.empty();
-      }
-      outcome.in_doubt = needs_disk && std::ranges::any_of(copies, [](const Replica& copy) {
-                           return copy.serves() && copy.in_doubt();
-                         });
-      if (!saved) saved = !needs_disk && outcome.unreached.empty();
-      if (!saved) saved = co_await ask_for_disk(copies);
-      asked_in_vain = !saved;
-      outcome.unhindered &= saved;
-      // The manager that saved it may have had a change that the devices have lost. This is done only once,
-      // or two commands for one setting would overwrite each other until they timed out.
-      if (saved && !std::exchange(has_reread, true)) continue;
-      outcome.saved = saved;
-      if (outcome.complete()) co_return true;
-    }
-    co_await sleep(runtime_, kRetry);
   }
 }
 
@@ -385,23 +300,6 @@ Task<bool> Operator::move_quota(Head head, DeviceIndex device, BlockCount blocks
   Task<bool> round = share_out(replicas_, policy, copies, std::vector(1, head), wants);
   co_await round;
   co_return true;
-}
-
-// Managers have no address, so they learn of the question through a device, and answer it there.
-Task<bool> Operator::ask_for_disk(const Copies& copies) {
-  const auto copy = std::ranges::find_if(copies, &Replica::serves);
-  const ManagerPort& port = replicas_.ports()[copy - copies.begin()];
-  Channel channel = port.pinned(copy->heads.id, Purpose::kBulk);
-  const DeviceTime asked = copy->heads.now;
-  Reply reply =
-      co_await channel.store(ManagersBoard::at(port.layout, offsetof(ManagersBoard, asked)), bytes_of(asked));
-  for (const DeviceTime end = reply.now + kDiskPatience; reply.ok() && reply.now < end;) {
-    co_await sleep(runtime_, kDiskPoll);
-    reply = co_await channel.load(ManagersBoard::at(port.layout, offsetof(ManagersBoard, saved)),
-                                  sizeof(DeviceTime));
-    if (reply.ok() && read_as<DeviceTime>(reply.payload) >= asked) co_return true;
-  }
-  co_return false;
 }
 
 }  // namespace tenure::control

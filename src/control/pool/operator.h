@@ -8,27 +8,9 @@
 // end or be destroyed before the Operator is. A value out of range is std::invalid_argument.
 #pragma once
 
-#include "control/pool/replicas.h"
+#include "control/pool/pursuit.h"
 
 namespace tenure::control {
-
-struct Unreached {
-  DeviceIndex device{};
-  Status why = Status::kBroken;
-};
-
-struct ChangeOutcome {
-  std::vector<Unreached> unreached;
-  bool recorded = false;  // some device has it, so managers finish it when the others return
-  bool saved = false;     // a manager's disk has it too, or it needs none
-  bool unshared = false;  // a quota that the devices' shares may not follow yet
-  bool in_doubt =
-      false;  // the devices may be older copies, and a change that they have lost would outrank it
-  bool unhindered = false;  // every device and manager that was asked has answered so far
-
-  bool complete() const { return unreached.empty() && saved && !unshared && !in_doubt; }
-  std::string shortfall() const;  // for a user: why it is not complete, and what happens next
-};
 
 struct WorkerStatus {
   Head head{};
@@ -93,6 +75,10 @@ class Operator {
   Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
   // A draining device grants no claims. Those that it has stay.
   Task<ChangeOutcome> set_duty(DeviceIndex device, Duty duty, Duration timeout = kTimeout);
+  // Names the server at the device's address as its own. The one `from` stops serving first, and its hosts
+  // are fenced. Without it, the caller vouches that the old one is off. Throws std::runtime_error unless both
+  // answer.
+  Task<ChangeOutcome> move(DeviceIndex device, std::optional<std::string> from, Duration timeout = kTimeout);
   // No other Operator changes such a drain, or the quota or duty that it is part of: the call throws
   // std::runtime_error. So does one that would bring back a removed device.
   Task<ChangeOutcome> drain_for_removal(Head head);
@@ -101,7 +87,7 @@ class Operator {
   void refuse_to_undo_removal(const Policy& policy, Head head) const;
   void refuse_to_undo_removal(const Policy& policy, DeviceIndex device) const;
   // Lets this one change the drain of any removal, for when that is known to have ended.
-  void overrule_removals() { overruled_ = UINT32_MAX; }
+  void overrule_removals() { overruled_ = {kLastCounter, UINT8_MAX, UINT32_MAX}; }
   Task<ChangeOutcome> set_silence(Duration silence, Duration timeout = kTimeout);
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
@@ -115,27 +101,16 @@ class Operator {
   ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }
 
  private:
-  // Makes the policy as the caller wants it. It runs after each reading of the devices, until it changes
-  // nothing.
-  using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
-
-  // `limited` are the heads whose quota it changes.
-  Task<ChangeOutcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {},
-                             Replicas::Veto veto = {});
-  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Replicas::Veto veto,
-                    ChangeOutcome& outcome);
-  Task<bool> ask_for_disk(const std::vector<Replica>& copies);
-  Task<ChangeOutcome> change_quota(Head head, Edit edit, Duration timeout);
+  Task<ChangeOutcome> change(Change what, Duration timeout);
+  Task<ChangeOutcome> change_quota(Head head, Change what, Duration timeout);
   Task<ChangeOutcome> change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout);
-  Edit assign_drain(Head head, bool drained, uint8_t author);
-  void note_own(Setting made);
-  bool is_anothers_removal(Setting drain) const {
-    return is_of_a_removal(drain) && drain.counter() > overruled_;
-  }
+  Change assign_drain(Head head, bool drained, uint8_t author);
+  bool assign_own(Setting& drain, Setting wanted);
+  bool is_anothers_removal(Setting drain) const { return is_of_a_removal(drain) && drain > overruled_; }
 
   Runtime& runtime_;
   Replicas replicas_;
-  uint32_t overruled_ = 0;  // a removal's drain with a counter up to this may be changed
+  Setting overruled_;  // a removal's drain up to this one may be changed
 };
 
 }  // namespace tenure::control

@@ -5,18 +5,13 @@
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
-#include <set>
 
 namespace tenure::control {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFileVersion = 1;
-constexpr uint32_t kLastCounter = (1 << 24) - 1;
-constexpr uint64_t kLastLeapTime = (uint64_t{1} << 40) - 1;
-// Enough for managers of 0.3.0, which take the larger counter whatever the floors are.
-constexpr uint32_t kCounterLeap = 256;
+constexpr int kFileVersion = 2;  // version 1 had no managers and no servers
 
 template <typename Settings, size_t kCount = 4>
 using Fields = std::array<std::pair<const char*, Setting Settings::*>, kCount>;
@@ -34,6 +29,12 @@ constexpr Fields<DevicePolicy, 2> kDeviceFields{
     {{"duty", &DevicePolicy::duty}, {"suspended_until", &DevicePolicy::suspended_until}}};
 constexpr Fields<Policy, 2> kDefaultFields{
     {{"default_quota", &Policy::default_quota}, {"draining", &Policy::draining}}};
+constexpr Fields<Policy, 1> kMemberFields{{{"managers", &Policy::managers}}};
+
+struct Server {
+  Setting name;
+};
+constexpr Fields<Server, 1> kServerFields{{{"server", &Server::name}}};
 
 using Rule = std::function<Setting(Setting ours, Setting theirs)>;
 
@@ -56,45 +57,19 @@ void combine(Settings& ours, const Settings& theirs, const Fields<Settings, kCou
   for (const auto& [name, field] : fields) ours.*field = rule(ours.*field, theirs.*field);
 }
 
-void add_leaps(Leaps& ours, std::span<const Leap> theirs) {
-  std::set<Leap, std::greater<>> all(ours.begin(), ours.end());
-  all.insert(theirs.begin(), theirs.end());
-  ours = {};
-  std::copy_n(all.begin(), std::min(all.size(), ours.size()), ours.begin());
-}
-
-// The time of the leap that a setting has counted on from, or 0.
-Leap::Time made_under(const Leaps& leaps, Setting setting) {
-  std::pair<uint32_t, Leap::Time> nearest{};
-  for (const Leap leap : leaps) {
-    if (leap.floor() < setting.counter()) nearest = std::max(nearest, {leap.floor(), leap.time()});
-  }
-  return nearest.second;
-}
-
 void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
   combine(ours, theirs, kDefaultFields, rule);
+  combine(ours, theirs, kMemberFields, rule);
   combine(ours.pool, theirs.pool, kPoolFields, rule);
   for (size_t device = 0; device < kMaxDevices; ++device) {
     combine(ours.devices[device], theirs.devices[device], kDeviceFields, rule);
+    ours.servers[device] = rule(ours.servers[device], theirs.servers[device]);
   }
   for (auto [head, settings] : theirs.heads) {
     if (theirs.founded != ours.founded) settings.fence = {};
     if (settings != HeadPolicy()) combine(ours.heads[head], settings, kHeadFields, rule);
   }
-  add_leaps(ours.leaps, theirs.leaps);
   ours.pool_name = std::max(ours.pool_name, theirs.pool_name);
-}
-
-// Leaps that are made at the same time differ by less.
-bool has_missed_a_leap(const Policy& policy, const Policy& of) {
-  return policy.pool.counter_floor.counter() + kCounterLeap <= of.pool.counter_floor.counter();
-}
-
-Rule if_made_since(Setting floor, Rule rule) {
-  return [floor, rule = std::move(rule)](Setting ours, Setting theirs) {
-    return ours.counter() > floor.counter() ? rule(ours, theirs) : larger(ours, theirs);
-  };
 }
 
 template <typename Settings, size_t kCount>
@@ -102,6 +77,20 @@ uint32_t highest_of(const Settings& settings, const Fields<Settings, kCount>& fi
   uint32_t highest = 0;
   for (const auto& [name, field] : fields) highest = std::max(highest, (settings.*field).counter());
   return highest;
+}
+
+uint32_t highest_decided(const Policy& policy) {
+  uint32_t highest = std::max(highest_of(policy.pool, kPoolFields), highest_of(policy, kDefaultFields));
+  for (const auto& [head, settings] : policy.heads)
+    highest = std::max(highest, highest_of(settings, kHeadFields));
+  for (const DevicePolicy& device : policy.devices)
+    highest = std::max(highest, highest_of(device, kDeviceFields));
+  return highest;
+}
+
+uint32_t counter_after(uint32_t counter) {
+  if (counter == kLastCounter) throw std::runtime_error("the policy has been changed as often as it can be");
+  return counter + 1;
 }
 
 template <typename Settings, size_t kCount>
@@ -147,6 +136,7 @@ void refuse_what_no_command_sets(const Policy& policy) {
   require(silence == 0s || silence == policy.pool.silence(),
           "\"silence_ms\" is not from 1 second to 24 hours");
   require(policy.pool.split.value() <= kMaxDevices, "\"split\" is more than a pool can have devices");
+  require(policy.managers.value() <= kMaxManagers, "\"managers\" is more than a pool can have");
   require_quota(policy.default_quota);
   for (const auto& [head, settings] : policy.heads) {
     require_quota(settings.quota);
@@ -164,8 +154,8 @@ Settings take(const Json& object, const Fields<Settings, kCount>& fields) {
   for (const auto& [name, field] : fields) {
     if (!object.contains(name)) continue;
     const Json& entry = object.at(name);
-    settings.*field = Setting(number_in(entry, "counter", kLastCounter), number_in(entry, "author", 15),
-                              number_in(entry, "value", UINT32_MAX));
+    settings.*field = Setting(number_in(entry, "counter", kLastCounter),
+                              number_in(entry, "author", UINT8_MAX), number_in(entry, "value", UINT32_MAX));
   }
   return settings;
 }
@@ -216,64 +206,22 @@ std::vector<DeviceIndex> Policy::unlisted(size_t listed) const {
 void Policy::merge(const Policy& other) {
   if (other.founded > founded) return combine(*this, std::exchange(*this, other), ours_if_made);
   if (other.founded < founded) return combine(*this, other, ours_on_top);
-  if (has_missed_a_leap(*this, other))
-    return combine(*this, std::exchange(*this, other), if_made_since(other.pool.counter_floor, ours_if_made));
-  combine(*this, other,
-          has_missed_a_leap(other, *this) ? if_made_since(pool.counter_floor, ours_on_top) : larger);
-}
-
-// A floor that follows from another lies a whole leap above it.
-void Policy::yield_to(const Policy& latest) {
-  const Setting floor = latest.pool.counter_floor;
-  const bool is_related =
-      pool.counter_floor == floor || has_missed_a_leap(*this, latest) || has_missed_a_leap(latest, *this);
-  if (founded != latest.founded || is_related) return;
-  combine(*this, std::exchange(*this, latest), if_made_since(floor, ours_if_made));
-}
-
-void Policy::yield_to_later(const Policy& other, Leap::Time seen) {
-  if (founded != other.founded || other.last_leap() <= seen) return;
-  const Setting floor = pool.counter_floor;  // which only a merge may change
-  combine(*this, other, [&](Setting ours, Setting theirs) {
-    return made_under(other.leaps, theirs) > seen ? theirs : ours;
-  });
-  pool.counter_floor = floor;
-}
-
-// Only if it has a leap of its own. One that merely lacks ours may have come from a manager of 0.3.0.
-void Policy::outrank_earlier(const Policy& other) {
-  const auto is_known = [this](Leap leap) { return leap == Leap() || std::ranges::count(leaps, leap) != 0; };
-  if (founded != other.founded || other.last_leap() >= last_leap() ||
-      std::ranges::all_of(other.leaps, is_known))
-    return;
-  const Setting floor = larger(pool.counter_floor, other.pool.counter_floor);  // or a merge would undo this
-  combine(*this, other, [own = leaps, seen = other.last_leap()](Setting ours, Setting theirs) {
-    return made_under(own, ours) > seen ? ours_on_top(ours, theirs) : ours;
-  });
-  pool.counter_floor = floor;
-}
-
-void Policy::leap(uint32_t occasion, DeviceTime now) {
-  pool.counter_floor = {std::min(highest_counter() + kCounterLeap, kLastCounter), 0, occasion};
-  // Later than those before it, whatever the clocks say.
-  const Leap::Time time =
-      std::max(std::chrono::floor<Leap::Time>(now.time_since_epoch()), last_leap() + Leap::Time(1));
-  add_leaps(leaps, std::array{Leap(time, pool.counter_floor.counter())});
+  combine(*this, other, larger);
 }
 
 uint32_t Policy::highest_counter() const {
-  uint32_t highest = std::max(highest_of(pool, kPoolFields), highest_of(*this, kDefaultFields));
-  for (const auto& [head, settings] : heads) highest = std::max(highest, highest_of(settings, kHeadFields));
-  for (const DevicePolicy& device : devices) highest = std::max(highest, highest_of(device, kDeviceFields));
-  return highest;
+  return std::max({highest_decided(*this), managers.counter(), std::ranges::max(servers).counter()});
+}
+
+bool Policy::is_blank() const { return highest_decided(*this) == 0; }
+
+uint32_t Policy::reserve_counter() {
+  pool.counter_floor = {counter_after(highest_counter()), 0, 0};
+  return pool.counter_floor.counter();
 }
 
 Setting Policy::successor(Setting current, uint8_t author, uint32_t value) const {
-  const uint32_t counter = std::max(current.counter(), pool.counter_floor.counter());
-  if (counter == kLastCounter) {
-    throw std::runtime_error("this setting has been changed as often as it can be");
-  }
-  return {counter + 1, author, value};
+  return {counter_after(std::max(current.counter(), pool.counter_floor.counter())), author, value};
 }
 
 // D'Hondt's method. Largest remainders would let a part grow as the quota falls.
@@ -299,15 +247,15 @@ std::string format_policy(const Policy& policy) {
   Json file = {{"version", kFileVersion}, {"pool", Json::object()}, {"heads", Json::array()}};
   put(file["pool"], policy.pool, kPoolFields);
   put(file["pool"], policy, kDefaultFields);
+  put(file["pool"], policy, kMemberFields);
   for (const auto& [head, settings] : policy.heads) {
     put(file["heads"].emplace_back(Json{{"head", raw(head)}}), settings, kHeadFields);
   }
   for (size_t device = 0; device < kMaxDevices; ++device) {
-    if (policy.devices[device] == DevicePolicy()) continue;
-    put(file["devices"].emplace_back(Json{{"index", device}}), policy.devices[device], kDeviceFields);
-  }
-  for (const Leap leap : policy.leaps) {
-    if (leap != Leap()) file["leaps"].push_back({{"floor", leap.floor()}, {"time", leap.time().count()}});
+    if (policy.devices[device] == DevicePolicy() && policy.servers[device] == Setting()) continue;
+    Json& entry = file["devices"].emplace_back(Json{{"index", device}});
+    put(entry, policy.devices[device], kDeviceFields);
+    put(entry, Server{policy.servers[device]}, kServerFields);
   }
   if (policy.founded != 0) file["founded"] = policy.founded;
   if (policy.pool_name != 0) file["pool_name"] = policy.pool_name;
@@ -317,13 +265,16 @@ std::string format_policy(const Policy& policy) {
 Policy parse_policy(std::string_view text) {
   try {
     const Json file = Json::parse(text);
-    if (const uint64_t version = number_in(file, "version", UINT32_MAX); version != kFileVersion) {
+    if (const uint64_t version = number_in(file, "version", UINT32_MAX);
+        version == 0 || version > kFileVersion) {
       throw std::runtime_error(
-          fmt::format("it is of version {}, and this program reads version {}", version, kFileVersion));
+          fmt::format("it is of version {}, and this program reads versions 1 to {}", version, kFileVersion));
     }
-    refuse_other_keys(file.at("pool"),
-                      [](auto key) { return has(kPoolFields, key) || has(kDefaultFields, key); });
+    refuse_other_keys(file.at("pool"), [](auto key) {
+      return has(kPoolFields, key) || has(kDefaultFields, key) || has(kMemberFields, key);
+    });
     Policy policy = take(file.at("pool"), kDefaultFields);
+    policy.managers = take(file.at("pool"), kMemberFields).managers;
     policy.pool = take(file.at("pool"), kPoolFields);
     for (const Json& entry : file.at("heads")) {
       const auto head = static_cast<Head>(number_in(entry, "head", kMaxHeads - 1));
@@ -331,13 +282,12 @@ Policy parse_policy(std::string_view text) {
       combine(policy.heads[head], take(entry, kHeadFields), kHeadFields, larger);
     }
     for (const Json& entry : file.value("devices", Json::array())) {
-      refuse_other_keys(entry, [](auto key) { return key == "index" || has(kDeviceFields, key); });
-      policy.devices[number_in(entry, "index", kMaxDevices - 1)] = take(entry, kDeviceFields);
-    }
-    for (const Json& entry : file.value("leaps", Json::array())) {
-      const Leap leap(Leap::Time(number_in(entry, "time", kLastLeapTime)),
-                      number_in(entry, "floor", kLastCounter));
-      add_leaps(policy.leaps, std::array{leap});
+      refuse_other_keys(entry, [](auto key) {
+        return key == "index" || has(kDeviceFields, key) || has(kServerFields, key);
+      });
+      const size_t device = number_in(entry, "index", kMaxDevices - 1);
+      policy.devices[device] = take(entry, kDeviceFields);
+      policy.servers[device] = take(entry, kServerFields).name;
     }
     if (file.contains("founded")) policy.founded = number_in(file, "founded", UINT64_MAX);
     if (file.contains("pool_name")) policy.pool_name = number_in(file, "pool_name", UINT32_MAX);

@@ -10,13 +10,14 @@
 
 #include "control/pool/site.h"
 #include "core/base/bytes.h"
-#include "core/protocol/layout.h"
+#include "core/protocol/roll.h"
 
 namespace tenure::control {
 
 inline constexpr Duration kDefaultSilence = 3s;
 inline constexpr Duration kShortestSilence = 1s;
 inline constexpr Duration kLongestSilence = 24h;
+inline constexpr uint32_t kLastCounter = (1 << 24) - 1;
 
 // The author of the drain, a `quota` or a `duty`, that a removal relies on until it is done.
 inline constexpr uint8_t kRemoval = raw(kOperator) + 1;
@@ -47,7 +48,7 @@ std::optional<FenceCause> cause_of(Setting fence);
 struct PoolPolicy {
   Setting silence_ms;       // 0: kDefaultSilence
   Setting suspended_until;  // nobody is fenced for silence before this second, unless a device has its own
-  Setting counter_floor;    // a change's counter must be higher than this one's
+  Setting counter_floor;    // the latest counter that was reserved
   Setting split;            // among how many devices quotas are split
 
   Duration silence() const {
@@ -70,21 +71,6 @@ struct DevicePolicy {
 };
 using DevicePolicies = std::array<DevicePolicy, kMaxDevices>;
 
-// A rise of the counter floor. Of two pasts that have parted, the one with the later leap is the later.
-struct Leap {
-  using Time = std::chrono::duration<uint64_t, std::centi>;  // since 1970
-
-  Leap() = default;
-  Leap(Time time, uint32_t floor) : bits(time.count() << 24 | floor) {}
-  Time time() const { return Time(bits >> 24); }
-  uint32_t floor() const { return bits & 0xFFFFFF; }
-  auto operator<=>(const Leap&) const = default;
-
-  uint64_t bits = 0;
-};
-// The latest first, so that each word only rises.
-using Leaps = std::array<Leap, 32>;
-
 struct Policy {
   PoolPolicy pool;
   std::map<Head, HeadPolicy> heads;
@@ -94,12 +80,18 @@ struct Policy {
   // When it was begun from nothing, as when every device and disk had lost it; 0 if before version 0.3.
   // Counters start over then, so those of different foundings cannot be compared.
   uint64_t founded = 0;
-  Leaps leaps{};
+  Setting managers;  // how many the pool has
+  // By device: a ServerName. During a move it is the old one's less one, which no server has.
+  std::array<Setting, kMaxDevices> servers{};
   // On a manager's disk; 0 until it is stamped. A device's copy needs none, since its key says whose it is.
   uint32_t pool_name = 0;
 
   bool bans(Head head) const { return heads.contains(head) && heads.at(head).banned.value() != 0; }
   bool drains(size_t device) const;
+  bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
+  bool may_serve(size_t device, ServerName server) const {
+    return servers[device] == Setting() || servers[device].value() == raw(server);
+  }
   DeviceTime suspension_end(size_t device) const;
   // The pool's devices that a cluster.toml lacks if it has only so many.
   std::vector<DeviceIndex> unlisted(size_t listed) const;
@@ -110,23 +102,14 @@ struct Policy {
   std::vector<Head> heads_concerned() const;
 
   // Takes the larger of each setting, so the order of merges does not matter. A policy of an earlier
-  // founding gives only the settings that the later one has never made, and orders no fence. One
-  // that has missed a leap overrides no setting that was made since.
+  // founding gives only the settings that the later one has never made, and orders no fence.
   void merge(const Policy& other);
-  // If the two leapt apart, as when this one comes from a past that the devices have lost, it takes what
-  // `latest` has made since, whatever the counters. REQUIRES: `latest` has every complete change.
-  void yield_to(const Policy& latest);
-  // Takes what `other` has made under a leap that is later than `seen`, whatever the counters.
-  void yield_to_later(const Policy& other, Leap::Time seen);
-  // The reverse, for new memory that got a lost past first: raises what was made under a later leap above
-  // that.
-  void outrank_earlier(const Policy& other);
-  Leap::Time last_leap() const { return std::ranges::max(leaps).time(); }
   uint32_t highest_counter() const;
-  // Makes later changes outrank those that the devices may have lost, though a manager's disk has them.
-  // `occasion` is kept as the floor's value.
-  void leap(uint32_t occasion, DeviceTime now);
-  // A setting that overrides `current`, and all that a manager's disk may hold in its place.
+  // Whether nothing was ever decided under it. Its first managers and servers name themselves.
+  bool is_blank() const;
+  // Raises the floor above every counter, and returns it.
+  uint32_t reserve_counter();
+  // A setting that overrides `current`, for a fence, which cannot wait for a counter to be reserved.
   Setting successor(Setting current, uint8_t author, uint32_t value) const;
   bool operator==(const Policy&) const = default;
 };
@@ -134,28 +117,22 @@ struct Policy {
 // The first words of ControlHeader::managers.
 struct ManagersBoard {
   PoolPolicy policy;
-  DeviceTime asked;  // a command wants the policy, as it stood then, on a manager's disk
-  DeviceTime saved;  // the latest `asked` that a manager has served
-  std::array<uint64_t, kMaxManagers> merged;  // Replica::start(): it has what that manager's disk had then
+  std::array<uint64_t, 10> unused;
   DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
   Setting default_quota;
   uint64_t sharing;  // unused, but managers of 0.2.0 write it
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
-  uint64_t turns;        // how many requests have brought settings while the device admitted nobody
-  uint64_t confirmed;    // Replica::start(): it is known to have had every complete change since
-  uint64_t born;         // the counter floor at its admission: an order up to that is older than its hosts
-  uint64_t watched;      // a manager::Silence::Vigil
-  DeviceTime outranked;  // when a manager last saw another server in use for this device
-  // Of two servers that serve one device, the one with the lower is shut. While one admits nobody, this is
-  // its rival's, and keeps it so.
-  uint64_t rank;
-  Leaps leaps;
+  uint64_t turns;  // how many requests have brought settings while the device admitted nobody
+  uint64_t unused_too;
+  uint64_t born;     // an order to fence with a counter up to this is older than the memory's hosts
+  uint64_t watched;  // a manager::Silence::Vigil
+  std::array<uint64_t, 34> unused_last;
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
-  // All of the policy but the heads'.
-  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded, leaps}; }
+  // All of the policy but the heads', the managers and the servers.
+  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded}; }
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));
@@ -165,7 +142,7 @@ struct ManagersBoard {
   }
 };
 
-static_assert(sizeof(ManagersBoard) <= sizeof(ControlHeader::managers));
+static_assert(offsetof(ControlHeader, managers) + sizeof(ManagersBoard) == Roll::kOffset);
 
 // The usual parts of `quota`, by device and in proportion to size, that add up to it.
 // No part grows when the quota falls or a device is added.

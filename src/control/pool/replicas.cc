@@ -9,11 +9,9 @@ namespace {
 constexpr unsigned kMostRounds = 20;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
-constexpr Duration kOutrankedLasts = 5s;
-
-uint64_t confirmation(const Replica& copy, Trust trust) {
-  return copy.start() + (trust == Trust::kSure ? 0 : 1);
-}
+// Lost memory may have had orders to fence that only an absent disk has now. New memory counts on from so far
+// above all that is known, and takes what lies below for older than its hosts.
+constexpr uint32_t kBirthGap = 256;
 
 Setting order_of(Setting fence) { return {fence.counter(), fence.author(), 0}; }
 
@@ -67,9 +65,11 @@ std::vector<Fence> fences_due(const Replica& copy) {
     const PolicyRecord& record = copy.records[head];
     const bool ordered =
         record.fence != Setting() && record.fence.value() == static_cast<uint32_t>(raw(tenancy.number()));
-    if (!ordered && record.banned.value() == 0) continue;
-    const FenceCause cause =
-        ordered ? cause_of(record.fence).value_or(FenceCause::kOperator) : FenceCause::kBan;
+    const bool banned = record.banned.value() != 0;
+    if (!ordered && !banned && copy.roll.readiness != Readiness::kUnnamed) continue;
+    const FenceCause cause = ordered  ? cause_of(record.fence).value_or(FenceCause::kOperator)
+                             : banned ? FenceCause::kBan
+                                      : FenceCause::kDeviceLost;
     fences.push_back({.incarnation = tenancy.number(), .head = static_cast<Head>(head), .cause = cause});
   }
   return fences;
@@ -89,13 +89,19 @@ Task<Status> send_fences_due(ManagerPort& port, const Replica& copy) {
   co_return status;
 }
 
-// It goes first, or the settings that were made since it rose would pass for those of a lost past.
-std::vector<Cas> floor_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
+std::vector<Cas> names_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
   std::vector<Cas> writes;
-  raise_to(writes,
-           ManagersBoard::at(layout, offsetof(ManagersBoard, policy) + offsetof(PoolPolicy, counter_floor)),
-           ManagersBoard::of(copy.heads.header).policy.counter_floor, policy.pool.counter_floor);
+  for (size_t device = 0; copy.roll.server != ServerName{} && device < kMaxDevices; ++device) {
+    raise_to(writes, layout.servers.at(device), copy.servers[device], policy.servers[device]);
+  }
   return writes;
+}
+
+// New memory of 0.4.0 asks no question, but any answer that it has was given to it.
+bool has_caught_up(const Replica& copy) {
+  const Roll& roll = copy.roll;
+  return copy.ok() && (roll.server == ServerName{} ? roll.has_all_since(roll.question)
+                                                   : roll.readiness == Readiness::kCaughtUp);
 }
 
 std::vector<Cas> bans_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
@@ -112,16 +118,12 @@ std::vector<Cas> bans_missing(const Layout& layout, const Replica& copy, const P
 // One run of Replicas::settle: rounds of reading all and writing what is missing, until nothing is.
 class Settlement {
  public:
-  Settlement(Replicas& replicas, Policy& policy, Head party, unsigned managers)
-      : ports_(replicas.ports()),
-        policy_(policy),
-        party_(party),
-        managers_(managers),
-        sites_(replicas.sites()) {
+  Settlement(Replicas& replicas, Policy& policy, Head party)
+      : ports_(replicas.ports()), policy_(policy), party_(party), sites_(replicas.sites()) {
     copies_.resize(sites_.size(), Replica{.heads = {Status::kOk}});
     known_.resize(sites_.size());
     for (ManagerPort& port : ports_) {
-      const std::optional<DeviceTime> at = std::exchange(port.passed_over_at, std::nullopt);
+      const std::optional<DeviceTime> at = std::exchange(port.late_at, std::nullopt);
       slow_.push_back(at && at != port.reader.device_time());
     }
   }
@@ -164,10 +166,11 @@ class Settlement {
       const bool hurry = answered && !hurried;
       const bool news = co_await ended.wait(hurry ? kStragglerLimit : kReadLimit);
       for (size_t device = 0; !news && device < reads.size(); ++device) {
-        if (!reads[device].running() || (hurry && slow_[device])) continue;
+        if (!reads[device].running()) continue;
+        ports_[device].late_at = ports_[device].reader.device_time();
+        if (hurry && slow_[device]) continue;
         reads[device] = {};
         fail(device, Status::kBroken);
-        ports_[device].passed_over_at = ports_[device].reader.device_time();
       }
       hurried |= !news;
     }
@@ -175,7 +178,7 @@ class Settlement {
 
   Task<> read(size_t device, bool& answered, Signal& ended) {
     Replica copy = co_await read_replica(ports_[device].reader, ports_[device].layout);
-    known_[device] = copy.heads.id == copies_[device].heads.id && copy.start() == copies_[device].start();
+    known_[device] = copy.heads.id == copies_[device].heads.id;
     answered |= copy.ok();
     copies_[device] = std::move(copy);
     ended.notify();
@@ -190,77 +193,31 @@ class Settlement {
   }
 
   void review() {
-    uint32_t blank = 0;  // tells this set of new devices from others, so that one leap serves every settler
     std::vector<Policy> policies;
+    std::set<uint64_t> begun;
     for (const Replica& copy : copies_) {
-      if (!copy.ok()) continue;
-      policies.push_back(copy.policy());
-      if (!copy.admitting()) {
-        blank = (blank * 31 + static_cast<uint32_t>(raw(copy.heads.id) % 0xFFFFFFFB)) | 1U << 31;
-      }
+      if (copy.ok()) policies.push_back(copy.policy());
+      if (copy.has_policy()) begun.insert(policies.back().founded);
     }
-    const bool has_begun = std::ranges::any_of(copies_, &Replica::serves);
     // A founding under which nothing was decided, as one that lost the race to be the first, outranks none.
-    if (has_begun && policy_.highest_counter() == 0) policy_.founded = 0;
+    if (!begun.empty() && !begun.contains(policy_.founded) && policy_.is_blank()) policy_.founded = 0;
     if (const std::optional<uint64_t> founded = only_founding()) {
       policy_.founded = std::min(policy_.founded, *founded - (policy_.founded != *founded ? 1 : 0));
     }
-    if (party_ != kOperator) reconcile_pasts();
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);
-    const Setting floor = policy_.pool.counter_floor;
-    const bool has_past = has_begun || policy_.highest_counter() != 0;
-    if (!devices_before_) devices_before_ = std::max(policy_.pool.split.value(), 1U);
     if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
-    // Only as a device is admitted, or parties that see different new devices would leap in turn without end.
-    bool admits = false;
-    for (size_t device = 0; device < copies_.size(); ++device) {
-      const Replica& copy = copies_[device];
-      admits |= copy.ok() && !copy.admitting() && !awaits_rival(device) && is_complete(copy);
-    }
-    if (has_past && admits && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
-      policy_.leap(blank, latest_time(copies_));
-    }
+    has_past_ = !begun.empty() || !policy_.is_blank();
     for (const Replica& copy : copies_) {
-      if (has_past || policy_.founded != 0 || !copy.ok() || !has_every_disk(copy)) continue;
+      const Setting birth(ManagersBoard::of(copy.heads.header).born, 0, 0);
+      policy_.pool.counter_floor = std::max(policy_.pool.counter_floor, birth);
+      if (has_past_ || policy_.founded != 0 || party_ == kOperator || !has_caught_up(copy)) continue;
       policy_.founded = copy.heads.now.time_since_epoch().count();
     }
   }
 
-  // A manager's disk and the devices may have pasts that parted, as when the devices lost changes.
-  void reconcile_pasts() {
-    const Policy devices = devices_policy();
-    const bool brings_a_lost_floor =
-        devices.founded == policy_.founded && devices.last_leap() > policy_.last_leap() &&
-        devices.pool.counter_floor.counter() < policy_.pool.counter_floor.counter();
-    for (const Replica& copy : copies_) {
-      if (copy.ok() && !copy.admitting()) policy_.outrank_earlier(copy.policy());
-    }
-    if (best_survivor() == Trust::kSure) policy_.yield_to(devices);
-    policy_.yield_to_later(devices, seen_);
-    // Or later changes would count on from that floor, and pass for those of its past.
-    if (brings_a_lost_floor) policy_.leap(0, latest_time(copies_));
-  }
-
-  // The most that any device is trusted. One that has been removed has missed changes, and may not know. One
-  // that drains may have been removed since. So may one that its hosts have left, which matters to new memory
-  // alone: that has forgotten the removal.
-  Trust best_survivor(bool for_new_memory = false) const {
-    uint64_t removed = 0;
-    for (const Replica& copy : copies_) removed |= copy.heads.header.removed;
-    Trust best = Trust::kInDoubt;
-    for (size_t device = 0; device < copies_.size(); ++device) {
-      const Replica& copy = copies_[device];
-      // A command admits only a device that is being added, and has the current cluster.toml.
-      if (for_new_memory && party_ != kOperator && is_forsaken(copy.heads)) continue;
-      if (copy.serves() && !policy_.drains(device) && (removed >> device & 1) == 0)
-        best = std::max(best, copy.trust());
-    }
-    return best;
-  }
-
-  // The founding of all the devices that serve, if every device answers and one survives. A complete change
+  // The founding of all the devices that serve, if every device answers. A complete change
   // reached every device, so any other founding's are older, whatever the clocks said.
   std::optional<uint64_t> only_founding() const {
     std::set<uint64_t> foundings;
@@ -268,36 +225,8 @@ class Settlement {
       if (!copy.ok() && copy.heads.status != Status::kRemoved) return std::nullopt;
       if (copy.serves()) foundings.insert(ManagersBoard::of(copy.heads.header).founded);
     }
-    if (best_survivor() == Trust::kInDoubt || foundings.size() != 1 || foundings.contains(0))
-      return std::nullopt;
+    if (foundings.size() != 1 || foundings.contains(0)) return std::nullopt;
     return *foundings.begin();
-  }
-
-  Trust earned_by(const Replica& copy) const {
-    return has_every_disk(copy) ? Trust::kSure : best_survivor(!copy.admitting());
-  }
-
-  // Whether this party's policy has every change that was complete before that device started.
-  bool is_complete(const Replica& copy) const {
-    return policy_.pool.fits(sites_.size()) && earned_by(copy) != Trust::kInDoubt;
-  }
-
-  // Whether it is new, and must stay so because another server may be in use for the device. Only managers
-  // know where a device was, so a command admits none that the pool already had.
-  bool awaits_rival(size_t device) const {
-    const Heads& heads = copies_[device].heads;
-    const ManagersBoard board = ManagersBoard::of(heads.header);
-    const bool is_outranked = board.rank != 0 || heads.now - board.outranked < kOutrankedLasts;
-    const bool cannot_tell = party_ == kOperator && device < devices_before_;
-    return !copies_[device].admitting() && (ports_[device].may_have_rival || is_outranked || cannot_tell);
-  }
-
-  bool has_disk() const { return party_ != kOperator && managers_ != 0; }
-
-  bool has_every_disk(const Replica& copy) const {
-    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
-    const auto merged = std::span(board.merged).first(managers_);
-    return has_disk() && std::ranges::count(merged, copy.start()) == std::ssize(merged);
   }
 
   // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
@@ -360,14 +289,12 @@ class Settlement {
       raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, quota),
                copy.records[raw(head)].quota, wanted.quota);
     }
-    // After the settings, or what a lost past has left on new memory would no longer be outranked.
-    raise_words(offsetof(ManagersBoard, leaps), policy_.leaps);
-    if (std::vector<Cas> floor = floor_missing(layout, copy, policy_); !floor.empty())
-      writes = std::move(floor);
+    raise_to(writes, Roll::at(layout, offsetof(Roll, managers)), copy.roll.managers, policy_.managers);
+    std::ranges::copy(names_missing(layout, copy, policy_), std::back_inserter(writes));
     // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
     // or a party with an old disk would take these settings for an earlier founding's, and raise its own
     // above them.
-    if (writes.empty() || (!copy.admitting() && copy.policy().highest_counter() == 0)) {
+    if (writes.empty() || (!copy.admitting() && copy.policy().is_blank())) {
       const auto others = std::ssize(writes);
       raise_words(offsetof(ManagersBoard, founded), policy_.founded);
       std::ranges::rotate(writes, writes.begin() + others);
@@ -380,45 +307,33 @@ class Settlement {
     return writes;
   }
 
-  // Towards admitting a new device, or ending the doubt about one that has started again.
-  // REQUIRES: the device has all of the policy, and the others were read after that start was seen.
-  std::vector<Cas> step_to_trust(size_t device) const {
+  // REQUIRES: the device has all of the policy.
+  std::vector<Cas> step_to_admit(size_t device) const {
     const Replica& copy = copies_[device];
-    if ((copy.admitting() && copy.trust() == Trust::kSure) || !policy_.pool.fits(sites_.size())) return {};
-    if (awaits_rival(device)) return {};
-    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
-    const auto setting = [&](size_t offset, uint64_t wanted) {
-      const auto held = read_as<uint64_t>(bytes_of(board).subspan(offset));
-      const Cas cas{ManagersBoard::at(ports_[device].layout, offset), held, wanted};
-      return held == wanted ? std::vector<Cas>() : std::vector{cas};
-    };
-    const Trust earned = earned_by(copy);
-    if (earned <= (copy.admitting() ? copy.trust() : Trust::kInDoubt)) {
-      if (!has_disk()) return {};
-      return setting(offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t), copy.start());
-    }
-    if (copy.admitting()) return setting(offsetof(ManagersBoard, confirmed), confirmation(copy, earned));
-    const std::vector<Cas> birth =
-        setting(offsetof(ManagersBoard, born), policy_.pool.counter_floor.counter());
-    return birth.empty() ? admission(device) : birth;
+    if (copy.admitting() || !has_caught_up(copy) || !policy_.pool.fits(sites_.size())) return {};
+    if (!has_past_ && policy_.founded == 0) return {};
+    if (!has_past_ || ManagersBoard::of(copy.heads.header).born != 0) return admission(device);
+    return {{ManagersBoard::at(ports_[device].layout, offsetof(ManagersBoard, born)), 0,
+             std::min(policy_.highest_counter() + kBirthGap, kLastCounter)}};
   }
 
   // Ordered fences are tied to incarnations one round after the settings are written, so that a revoked key
   // cannot attach in between.
   Task<> write(size_t device) {
     std::vector<Cas> writes;
-    if (copies_[device].admitting()) writes = floor_missing(ports_[device].layout, copies_[device], policy_);
-    if (writes.empty() && copies_[device].admitting()) writes = admission(device);
+    if (copies_[device].admitting()) writes = admission(device);
     if (writes.empty()) writes = settings_missing(device);
-    if (writes.empty() && known_[device]) {
-      const Status status = co_await ports_[device].fence(copies_[device].heads.id,
-                                                          fences_of_revoked_keys(copies_[device], policy_));
-      if (status != Status::kOk) co_return fail(device, status);
-      writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
-    }
-    if (writes.empty() && known_[device]) {
-      writes = step_to_trust(device);
-      if (writes.empty()) co_return;
+    if (writes.empty()) {
+      const std::vector<Cas> ties = fences_to_tie(ports_[device].layout, copies_[device], policy_);
+      if (ties.empty()) {
+        writes = step_to_admit(device);
+        if (writes.empty()) co_return;
+      } else if (known_[device]) {
+        const Status status = co_await ports_[device].fence(copies_[device].heads.id,
+                                                            fences_of_revoked_keys(copies_[device], policy_));
+        if (status != Status::kOk) co_return fail(device, status);
+        writes = ties;
+      }
     }
     unsettled_ = true;
     if (last_round_) co_return fail(device, Status::kMismatch);
@@ -437,15 +352,11 @@ class Settlement {
   std::deque<ManagerPort>& ports_;
   Policy& policy_;
   const Head party_;
-  const unsigned managers_;
   const std::vector<Site> sites_;
-  // As it was at the start, so that a change which is made between two rounds also wins.
-  const Leap::Time seen_ = policy_.last_leap();
   std::vector<Replica> copies_;
-  std::vector<bool> known_;                 // the round before read the same memory
-  std::vector<bool> slow_;                  // waited for in full
-  std::optional<uint32_t> devices_before_;  // how many the pool had at the first reading
-  uint32_t leapt_for_ = 0;
+  std::vector<bool> known_;  // the round before read the same memory
+  std::vector<bool> slow_;   // waited for in full
+  bool has_past_ = false;    // the policy is not being begun from nothing
   bool unsettled_ = false;
   bool last_round_ = false;
 };
@@ -457,16 +368,10 @@ Credential for_memory(Credential credential, DeviceId id) {
 
 }  // namespace
 
-Trust Replica::trust() const {
-  const uint64_t confirmed = ManagersBoard::of(heads.header).confirmed;
-  if (start() == 1 || confirmed == confirmation(*this, Trust::kSure)) return Trust::kSure;
-  const bool is_vouched =
-      heads.header.in_doubt_until == DeviceTime() || confirmed == confirmation(*this, Trust::kVouched);
-  return is_vouched ? Trust::kVouched : Trust::kInDoubt;
-}
-
 Policy Replica::policy() const {
   Policy policy = ManagersBoard::of(heads.header).pool_policy();
+  policy.managers = Roll::of(heads.header).managers;
+  policy.servers = servers;
   for (size_t head = 0; head < records.size(); ++head) {
     const PolicyRecord& record = records[head];
     const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};
@@ -475,47 +380,48 @@ Policy Replica::policy() const {
   return policy;
 }
 
-DeviceTime latest_time(std::span<const Replica> copies) {
-  DeviceTime latest{};
-  for (const Replica& copy : copies) latest = std::max(latest, copy.heads.now);
-  return latest;
-}
-
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
 Task<Replica> read_replica(Channel& channel, const Layout& layout) {
-  const std::array<Range, 2> ranges{{{layout.header.start, sizeof(ControlHeader)},
-                                     {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)}}};
+  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader)},
+                                     {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)},
+                                     {layout.servers.start, sizeof(Replica::servers)}}};
   // What the header says of the records must have held before they were read.
   const auto standing = [](const ControlHeader& header) {
     const ManagersBoard board = ManagersBoard::of(header);
-    return std::tuple(header.admitting != 0, board.pool_policy(), board.turns);
+    return std::tuple(header.admitting != 0, board.pool_policy(), board.turns, Roll::of(header).managers);
   };
-  for (;;) {
-    Future<Reply> policy = channel.load(ranges);
+  for (bool has_names = channel.features().has(Feature::kQuorum);;) {
+    Future<Reply> policy = channel.load(std::span(ranges).first(has_names ? 3 : 2));
     Replica copy;
     copy.heads = co_await read_heads(channel, layout, kMaxHeads);
     const Reply reply = co_await policy;
     if (!reply.ok()) copy.heads = Heads{reply.status};
     if (!copy.ok()) co_return copy;
-    copy.records = read_all<PolicyRecord>(ByteView(reply.payload).subspan(sizeof(ControlHeader)));
-    if (standing(read_as<ControlHeader>(reply.payload)) == standing(copy.heads.header)) co_return copy;
+    const auto header = read_as<ControlHeader>(reply.payload);
+    const ByteView rest = ByteView(reply.payload).subspan(sizeof header);
+    copy.roll = Roll::of(header);
+    if (copy.roll.server != ServerName{} && !std::exchange(has_names, true)) continue;
+    copy.records = read_all<PolicyRecord>(rest.first(ranges[1].length));
+    if (has_names) copy.servers = read_as<decltype(copy.servers)>(rest.subspan(ranges[1].length));
+    if (standing(header) == standing(copy.heads.header)) co_return copy;
   }
 }
 
-Task<> bring_bans(ManagerPort& port, Policy policy) {
+Task<Replica> bring_bans(ManagerPort& port, Policy policy) {
   for (unsigned round = 1; round <= kMostRounds; ++round) {
     const Replica copy = co_await read_replica(port.reader, port.layout);
-    // Counters of different foundings cannot be compared.
-    if (!copy.serves() || ManagersBoard::of(copy.heads.header).founded != policy.founded) co_return;
-    std::vector<Cas> writes = floor_missing(port.layout, copy, policy);
-    if (writes.empty()) writes = bans_missing(port.layout, copy, policy);
+    if (!copy.ok()) co_return copy;
+    policy.merge(copy.policy());  // which raises its settings above those of an earlier founding
+    std::vector<Cas> writes = names_missing(port.layout, copy, policy);
+    std::ranges::copy(bans_missing(port.layout, copy, policy), std::back_inserter(writes));
     if (writes.empty()) {
-      co_await send_fences_due(port, copy);
-      co_return;
+      const Status status = co_await send_fences_due(port, copy);
+      co_return status == Status::kOk ? copy : Replica{.heads = {status}};
     }
     Channel channel = port.pinned(copy.heads.id, Purpose::kBulk);
     co_await channel.cas(writes);
   }
+  co_return Replica{.heads = {Status::kMismatch}};
 }
 
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit) {
@@ -532,7 +438,11 @@ ManagerPort::ManagerPort(Runtime& runtime, const Site& where, const Credential& 
 }
 
 Channel ManagerPort::pinned(DeviceId id, Purpose purpose) const {
-  return {reader.runtime(), site.tcp(), for_memory(credential_.for_purpose(purpose), id)};
+  return {reader.runtime(), site.tcp(), credential(id, purpose)};
+}
+
+Credential ManagerPort::credential(DeviceId id, Purpose purpose) const {
+  return for_memory(credential_.for_purpose(purpose), id);
 }
 
 Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
@@ -549,8 +459,8 @@ Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
   co_return worst;
 }
 
-Replicas::Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party, unsigned managers)
-    : runtime_(runtime), credential_(managers_key.credential(party)), managers_(managers) {}
+Replicas::Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party)
+    : runtime_(runtime), credential_(managers_key.credential(party)) {}
 
 void Replicas::extend(std::span<const Site> sites) {
   while (ports_.size() < sites.size()) {
@@ -566,7 +476,7 @@ void Replicas::extend(std::span<const Site> sites) {
 }
 
 Task<std::vector<Replica>> Replicas::settle(Policy& policy, Veto veto) {
-  Settlement settlement(*this, policy, credential_.identity.head, managers_);
+  Settlement settlement(*this, policy, credential_.identity.head);
   std::vector<Replica> copies = co_await settlement.run(std::move(veto));
   co_return copies;
 }

@@ -60,6 +60,7 @@ HeadKey read_key(const Path& file, std::string_view whose) {
   return key;
 }
 
+uint64_t fingerprint(std::string_view text) { return hash_of(text); }
 uint64_t fingerprint(const Key& key) { return hash_of(text_of(bytes_of(key))); }
 
 Path head_key_file(const Path& keys, Head head) { return keys / fmt::format("head-{}.key", raw(head)); }

@@ -24,6 +24,7 @@ Key write_new_keys(const Config& config);
 
 // Tells keys apart, and gives nothing of them away.
 uint64_t fingerprint(const Key& key);
+uint64_t fingerprint(std::string_view text);  // the same in every build, so it may be stored
 
 Path head_key_file(const Path& keys, Head head);
 

@@ -10,7 +10,7 @@ namespace tenure {
 enum class Feature : uint8_t {
   kPackedFrames = 0,
   kSweep = 1,
-  kQuorum = 2,
+  kQuorum = 2,     // the annex has the servers' names
   kWitnesses = 3,  // an agent shows the counts of its workers that have ended
 };
 
@@ -29,7 +29,10 @@ struct Features {
 };
 
 // What this build offers.
-inline constexpr Features kOwnFeatures =
-    Features().with(Feature::kPackedFrames).with(Feature::kSweep).with(Feature::kWitnesses);
+inline constexpr Features kOwnFeatures = Features()
+                                             .with(Feature::kPackedFrames)
+                                             .with(Feature::kSweep)
+                                             .with(Feature::kQuorum)
+                                             .with(Feature::kWitnesses);
 
 }  // namespace tenure

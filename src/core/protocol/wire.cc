@@ -39,7 +39,8 @@ constexpr auto kStatuses = std::to_array<Wording>({
     {"no-memory", "the device's backing memory is used up; release blocks or give it more"},
     {"unswept", "an earlier holder's blocks are still being freed; try again"},
     {"banned", "the host is banned; let it back with `tenure unban`"},
-    {"not-ready", "the device is new and waits for the policy; start every manager"},
+    {"not-ready",
+     "the device waits for the policy from the managers; start every manager, and see `tenure health`"},
     {"replaced", "a newer connection took this one's place"},
     {"bad-key", "the key is wrong or revoked; install this machine's current key"},
     {"bad-version", "the two sides speak different protocol versions; upgrade the older one"},
@@ -55,6 +56,9 @@ constexpr auto kStatuses = std::to_array<Wording>({
     {"draining", "the device is being drained"},
     {"agent-awaited",
      "the device has restarted, and waits for this host's agent; is `tenure agent` running?"},
+    {"unnamed",
+     "the server at that address is not the one that the pool has for this device; correct the address in "
+     "cluster.toml, or put this server into use with `tenure device move`"},
 });
 
 constexpr auto kCauses = std::to_array<Wording>({
@@ -70,7 +74,7 @@ constexpr auto kCauses = std::to_array<Wording>({
     {"copied", "another machine used its head, as when a host is cloned"},
 });
 
-static_assert(kStatuses.size() == raw(Status::kAgentAwaited) + 1 &&
+static_assert(kStatuses.size() == raw(Status::kUnnamed) + 1 &&
               kCauses.size() == raw(FenceCause::kCopied) + 1);
 
 // The values come off the wire and out of logs, so any may turn up.

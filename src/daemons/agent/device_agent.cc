@@ -193,7 +193,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   Attachment& attachment = next.attachments.at(index_);
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
-  if (ours || seen.header.admitting != 0) attachment.site = site_;
+  if (ours || obstacle_in(seen.header) == Status::kOk) attachment.site = site_;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
   if (!context_.commit(next)) co_return Look{kUnsaved};
   const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();
@@ -207,7 +207,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
                                               : static_cast<FenceCause>(look.record.cause);
   }
   // The device checks these two as well. Looking first keeps its log of rejections for real trouble.
-  if (seen.header.admitting == 0) co_return Look{Status::kNotReady};
+  if (obstacle_in(seen.header) != Status::kOk) co_return Look{Status::kNotReady};
   if (seen.banned.value() != 0) co_return Look{Status::kBanned};
   // An agent that starts from an older run folder takes its own host's incarnation for a rival's, but nobody
   // beats for that. It fences it as a manager would.

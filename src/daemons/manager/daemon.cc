@@ -39,6 +39,8 @@ class PolicyFile {
 
   const control::Policy& policy() const { return policy_; }
 
+  void forget_servers() { policy_.servers = {}; }
+
   // `tenure up` gives /dev/null to a manager whose folder it cannot use.
   bool is_on_a_disk() const { return !is_character_file(file_.parent_path()); }
 
@@ -87,7 +89,7 @@ class PolicyFile {
       return control::parse_policy(read_file(file));
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(
-          fmt::format("cannot use {}: {}. Move it away, and this manager will catch up from the devices",
+          fmt::format("cannot use {}: {}. Move it away, and this manager will catch up from the others",
                       file.string(), error.what()));
     }
   }
@@ -107,13 +109,16 @@ class ServersFile {
   ServersFile(const cluster::Path& folder, const cluster::Path& runtime)
       : file_(folder / "servers.json"), runtime_(runtime) {
     try {
-      if (exists(file_)) saved_ = parse_servers(read_file(file_), runtime_);
+      if (!exists(file_)) return;
+      saved_ = parse_servers(read_file(file_), runtime_);
+      is_of_another_cluster_ = saved_.empty();
     } catch (const std::exception& error) {
       spdlog::warn("ignoring {}: {}", file_.string(), error.what());
     }
   }
 
   const KnownServers& saved() const { return saved_; }
+  bool is_of_another_cluster() const { return is_of_another_cluster_; }
 
   void save(const KnownServers& servers) {
     try {
@@ -128,6 +133,7 @@ class ServersFile {
   const cluster::Path file_;
   const std::string runtime_;  // a moved folder keeps it, and a copy does not
   KnownServers saved_;
+  bool is_of_another_cluster_ = false;
 };
 
 // Uses the files on a thread of its own, so that a disk which hangs delays no poll or fence.
@@ -192,9 +198,14 @@ class Disk : public ManagerEnvironment {
 // A manager and its notices, for one list of devices and managers.
 class Running {
  public:
-  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const ManagersKey& key, Disk& disk)
-      : options_{index, static_cast<unsigned>(config.managers.size()), key, control::sites_of(config),
-                 disk.is_real()},
+  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const ManagersKey& key, Disk& disk,
+          std::optional<control::Policy> caught_up = {})
+      : options_{index,
+                 static_cast<unsigned>(config.managers.size()),
+                 key,
+                 control::sites_of(config),
+                 disk.is_real(),
+                 std::move(caught_up)},
         manager_(runtime, options_, disk, disk.policy()),
         services_(runtime, key.credential(static_cast<Head>(index)), options_.devices),
         notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
@@ -258,11 +269,13 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   cluster::make_runtime_folder(config);
   net::Loop loop;
   const ManagersKey key = config.managers_key();
-  Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()),
-            ServersFile(config.managers[index].state, config.runtime));
+  PolicyFile policy_file(config.dir, config.managers[index].state, config.pool_name());
+  ServersFile servers_file(config.managers[index].state, config.runtime);
+  if (servers_file.is_of_another_cluster()) policy_file.forget_servers();  // a copied folder has its own
+  Disk disk(loop, std::move(policy_file), std::move(servers_file));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config, [&](const cluster::Config& now) {
-    if (!running->follow(now)) running.emplace(loop, now, index, key, disk);
+    if (!running->follow(now)) running.emplace(loop, now, index, key, disk, running->manager().caught_up());
   });
   // Each new manager takes the last one's place, so the companion's reference stays good.
   const std::shared_ptr<void> beside =

@@ -21,10 +21,11 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
     : runtime_(runtime),
       environment_(environment),
       turn_(options.index * kTurn),
-      policy_(saved),
+      policy_(options.caught_up.value_or(saved)),
       on_disk_(std::move(saved)),
-      replicas_(runtime, options.key, static_cast<Head>(options.index),
-                options.has_disk ? options.managers : 0),
+      replicas_(runtime, options.key, static_cast<Head>(options.index)),
+      answerer_(runtime, {options.index, options.managers, options.has_disk, options.caught_up.has_value()},
+                replicas_, policy_),
       policy_due_(runtime),
       save_due_(runtime),
       fair_shares_(
@@ -59,50 +60,37 @@ std::string Manager::problem() const {
   for (const auto& device : devices_) {
     if (device && !device->problem().empty()) return device->problem();
   }
-  return "";
+  return answerer_.problem();
 }
 
 Task<> Manager::keep_policy() {
   for (bool shared = true;;) {
     co_await policy_due_.wait(kSettleInterval);
     if (!shared) co_await sleep(runtime_, turn_);
-    // The manager confirms a command's request to save only if it saw that request before it read the policy.
-    const std::vector<control::Heads> questions = polls();
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
+    answerer_.answer(copies, policy_ == on_disk_);
+    save_due_.notify();
+    const bool has_caught_up = co_await answerer_.catch_up(copies);
+    if (has_caught_up) policy_due_.notify();
     const control::QuotaWants wants = fair_shares_.quota_wants();
     Task<bool> sharing = control::share_out(replicas_, policy_, copies,
                                             control::shares_due(replicas_, policy_, copies, wants), wants);
     shared = co_await sharing;
-    to_save_ = {policy_, questions, copies};
-    save_due_.notify();
   }
 }
 
 // Apart from keep_policy(), so that a manager whose disk hangs does not act on an old policy.
 Task<> Manager::save_policy() {
   for (;;) {
-    while (!to_save_) co_await save_due_.wait(kSettleInterval);
-    const Settled settled = *std::exchange(to_save_, std::nullopt);
-    const std::vector<control::Heads>& questions = settled.questions;
-    const std::vector<control::Replica>& copies = settled.copies;
-    bool is_saved = settled.policy == on_disk_;
-    if (!is_saved) is_saved = co_await environment_.save(settled.policy);
+    while (policy_ == on_disk_) co_await save_due_.wait(kSettleInterval);
+    const control::Policy policy = policy_;
+    const bool is_saved = co_await environment_.save(policy);
     if (!is_saved) {
       co_await sleep(runtime_, kSettleInterval);
       continue;
     }
-    on_disk_ = settled.policy;
-    for (size_t device = 0; device < questions.size(); ++device) {
-      const control::ManagersBoard board = control::ManagersBoard::of(questions[device].header);
-      if (board.asked <= board.saved || !copies[device].ok() ||
-          copies[device].heads.id != questions[device].id) {
-        continue;
-      }
-      control::ManagerPort& port = replicas_.ports()[device];
-      co_await port.reader.store(
-          control::ManagersBoard::at(port.layout, offsetof(control::ManagersBoard, saved)),
-          bytes_of(board.asked));
-    }
+    on_disk_ = policy;
+    policy_due_.notify();  // to say so
   }
 }
 

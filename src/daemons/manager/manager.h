@@ -1,11 +1,12 @@
 // A manager: it fences hosts that fall silent, sweeps what is fenced, keeps the policy, and shares
 // out a full pool.
-// All managers are active, and none knows of the others. Destroying one is a crash, which is always safe.
+// All managers are active, and none leads. Destroying one is a crash, which is always safe.
 #pragma once
 
 #include "control/pool/replicas.h"
+#include "daemons/manager/answerer.h"
 #include "daemons/manager/fair_shares.h"
-#include "daemons/manager/rivals.h"
+#include "daemons/manager/former_servers.h"
 
 namespace tenure::manager {
 
@@ -15,6 +16,8 @@ struct ManagerOptions {
   ManagersKey key;
   std::vector<control::Site> devices;
   bool has_disk = true;  // if not, the policy that it starts with may lack what it had saved
+  // The policy of the ready manager that this one follows in the same process. It need not catch up again.
+  std::optional<control::Policy> caught_up;
 };
 
 // The world outside a manager, besides the devices.
@@ -45,17 +48,13 @@ class Manager {
   // The latest poll of each device.
   std::vector<control::Heads> polls() const;
   const control::Policy& policy() const { return policy_; }
+  std::optional<control::Policy> caught_up() const {
+    return answerer_.is_ready() ? std::optional(policy_) : std::nullopt;
+  }
   // What an operator must see to, or nothing.
   std::string problem() const;
 
  private:
-  // The policy as the devices had it, and the polls that came before that reading.
-  struct Settled {
-    control::Policy policy;
-    std::vector<control::Heads> questions;
-    std::vector<control::Replica> copies;
-  };
-
   Task<> keep_policy();
   Task<> save_policy();
 
@@ -65,8 +64,8 @@ class Manager {
   control::Policy policy_;
   control::Policy on_disk_;
   control::Replicas replicas_;
+  Answerer answerer_;
   Signal policy_due_;
-  std::optional<Settled> to_save_;
   Signal save_due_;
   std::vector<std::unique_ptr<DeviceManager>> devices_;  // null for one that has been removed
   FairShares fair_shares_;

@@ -28,8 +28,8 @@ class DeviceSite {
   Task<Page> probe(bool must_admit) {
     const control::Heads heads = co_await pool_.heads(index_, kReadLimit);
     if (!heads.ok()) co_return error_page(kUnavailable, "the device does not answer itself; see its output");
-    if (must_admit && heads.header.admitting == 0) {
-      co_return error_page(kUnavailable, std::string(explain(Status::kNotReady)));
+    if (const Status why = obstacle_in(heads.header); must_admit && why != Status::kOk) {
+      co_return error_page(kUnavailable, std::string(explain(why)));
     }
     if (must_admit) {
       const control::DeviceReport report = co_await control::read_report(services_, index_);

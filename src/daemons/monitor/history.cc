@@ -39,7 +39,6 @@ void History::observe_device(DeviceIndex index, const control::Heads& poll) {
   const uint64_t before = std::exchange(seen.rejections, poll.header.rejections);
   if (is_news && seen.rejections > before) add_rejections(index, seen.rejections - before, poll.now);
 
-  device.admitting = poll.header.admitting != 0;
   device.longest_wait = {};
   seen.heads.resize(poll.records.size());
   for (Head head{}; raw(head) < poll.records.size(); head = head + 1) {

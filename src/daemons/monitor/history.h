@@ -41,7 +41,6 @@ class History {
   struct Device {
     uint64_t memory_losses = 0;
     Status status = Status::kBroken;
-    bool admitting = false;
     std::map<FenceCause, uint64_t> fences;
     Duration longest_wait{};  // since the oldest fence whose blocks are not all free
   };

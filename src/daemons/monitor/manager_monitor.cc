@@ -68,11 +68,10 @@ class ManagerSite {
   PeriodicLeakCheck leak_check_;
 };
 
+// Nothing here needs another manager, or managers that are started in turn would wait for each other.
 std::string obstacle(const History& history) {
   for (size_t index = 0; index < history.devices.size(); ++index) {
-    const History::Device& device = history.devices[index];
-    const Status status =
-        device.status == Status::kOk && !device.admitting ? Status::kNotReady : device.status;
+    const Status status = history.devices[index].status;
     if (status != Status::kOk && status != Status::kRemoved)
       return fmt::format("device {}: {}", index, explain(status));
   }

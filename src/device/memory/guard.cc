@@ -102,7 +102,8 @@ bool may_swap(const Caller& caller, const Layout& layout, Address address, uint6
               Incarnation fenced_through) {
   if (!caller.is_live()) return false;
   if (address == layout.header.start + offsetof(ControlHeader, admitting)) return caller.is_manager();
-  if (layout.policy.contains(address)) return caller.is_manager() && to >= from;
+  if (layout.policy.contains(address) || layout.servers.contains(address))
+    return caller.is_manager() && to >= from;
   if (layout.offers.contains(address)) {
     const auto inbox = static_cast<Head>(layout.offers.index_of(address) / kOffersPerHead);
     return may_move_offer(caller, inbox, OfferState(from), OfferState(to));

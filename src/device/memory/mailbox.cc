@@ -22,13 +22,14 @@ log::Record slot_record(const Call& call, Op op, const SlotCommand& command) {
 }  // namespace
 
 Mailbox::Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
-                 const Gate& gate, Bell bell, Clock clock)
+                 const Gate& gate, const CatchUp& catch_up, Bell bell, Clock clock)
     : memory_(memory),
       lanes_(lanes),
       staging_(staging),
       census_(census),
       control_(control),
       gate_(gate),
+      catch_up_(catch_up),
       bell_(bell ? std::move(bell) : [](std::optional<Head>) {}),
       clock_(std::move(clock)) {}
 
@@ -87,7 +88,7 @@ void Mailbox::shut_out(const Call& call, Head head, Tenancy<Number>& tenancy) {
 }
 
 Status Mailbox::obstacle_to_attach(const Identity& agent) const {
-  if (get(memory_.header().admitting) == 0) return Status::kNotReady;
+  if (get(memory_.header().admitting) == 0 || !catch_up_.serves()) return Status::kNotReady;
   if (gate_.is_revoked(agent)) return Status::kBadKey;
   return get(memory_.policy(agent.head).banned).value() == 0 ? Status::kOk : Status::kBanned;
 }

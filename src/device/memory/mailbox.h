@@ -4,6 +4,7 @@
 // answered kOk but logged as kMismatch, so that the log has one successful record for each change.
 #pragma once
 
+#include "device/memory/catch_up.h"
 #include "device/memory/control_area.h"
 #include "device/memory/gate.h"
 
@@ -15,7 +16,7 @@ class Mailbox {
   using Clock = decltype(DeviceOptions::clock);
 
   Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
-          const Gate& gate, Bell bell, Clock clock);
+          const Gate& gate, const CatchUp& catch_up, Bell bell, Clock clock);
 
   // REQUIRES: not in a section, and room for two records.
   GateVerdict run(Call call, const Session& session, Op op, ByteView payload, Answer& answer);
@@ -50,6 +51,7 @@ class Mailbox {
   Census& census_;
   const ControlArea& control_;
   const Gate& gate_;
+  const CatchUp& catch_up_;
   Bell bell_;
   Clock clock_;
   SparseArray<SpinLock> heads_{kMaxHeads};

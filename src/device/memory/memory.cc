@@ -170,13 +170,14 @@ Memory::Memory(const DeviceOptions& options)
                     .birth = birth_of(file_),
                     .floor = options.logged_through};
   }
-  if (superblock().format.version != kMemoryVersion) {
+  if (plan_.file_bytes(superblock().format.version) != plan_.file_bytes()) {
     // Until the version changes, a server of the older layout can still use the file.
     extend();
     need(allocate_heads(0, superblock().heads_backed));
     if (superblock().format.version == 1) put(superblock().upgrade_next, 1);
-    put(superblock().format.version, kMemoryVersion);
   }
+  need(allocate_file(control_offset(layout_.servers.start), kPageBytes));
+  put(superblock().format.version, kMemoryVersion);
   prepare(options);
   tail_ = {file_, {plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset}};
   if (is_large(layout_)) tail_.warm(0, layout_.blocks * sizeof(Piece));
@@ -241,7 +242,7 @@ Memory::Stretch Memory::stretch_at(Address address) const {
     if (address < array.at(backed)) return {array.at(backed), true};
     if (address < array.at(kMaxHeads)) return {array.at(kMaxHeads), false};
   }
-  return {layout_.offer_bodies.start, true};
+  return {layout_.annex_end(), true};
 }
 
 bool Memory::back(Head head) {

@@ -13,7 +13,7 @@
 
 namespace tenure::device {
 
-inline constexpr uint32_t kMemoryVersion = 3;
+inline constexpr uint32_t kMemoryVersion = 4;
 
 // What ties memory to one file and one boot. A copy has another.
 struct Birth {
@@ -60,9 +60,11 @@ struct Superblock {
   uint64_t has_marked_beats = 0;
   uint64_t starts = 0;
   std::array<Pause, 64> pauses{};  // the latest, by the number of the start that ended each
-  uint64_t address = 0;            // see move.h
-  DeviceTime moved_at{};           // not 0: no manager has connected since
+  uint64_t unused = 0;
+  DeviceTime moved_at{};  // not 0: no manager has connected since
   Rotation rotation;
+  ServerName started_as{};  // see move.h
+  ServerName served_as{};   // when it last caught up
 };
 
 // What only the device knows of a head.
@@ -103,7 +105,7 @@ struct StagingRing {
   alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 2288 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
+static_assert(sizeof(Superblock) == 2296 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);

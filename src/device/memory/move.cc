@@ -4,11 +4,10 @@
 
 namespace tenure::device {
 
-void note_address(const Memory& memory, uint64_t address, DeviceTime now) {
+void note_address(const Memory& memory, ServerName server, DeviceTime now) {
   Superblock& superblock = memory.superblock();
-  if (address == 0) return;
-  if (superblock.address != 0 && superblock.address != address) put(superblock.moved_at, now);
-  put(superblock.address, address);
+  if (superblock.started_as != ServerName{} && superblock.started_as != server) put(superblock.moved_at, now);
+  put(superblock.started_as, server);
 }
 
 void excuse_hosts_left_behind(const Memory& memory, DeviceTime now) {

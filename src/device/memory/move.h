@@ -6,8 +6,8 @@
 
 namespace tenure::device {
 
-// Call at each start, with a hash of the address that hosts are told, or 0 if that is unknown.
-void note_address(const Memory& memory, uint64_t address, DeviceTime now);
+// Call at each start.
+void note_address(const Memory& memory, ServerName server, DeviceTime now);
 
 // Call before a manager is admitted. Only from then on could a host be fenced, so its grace begins then.
 void excuse_hosts_left_behind(const Memory& memory, DeviceTime now);

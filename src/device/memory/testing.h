@@ -117,6 +117,12 @@ class Rig {
     device.emplace(options, now);
     manager = {&*device, admit({.role = Role::kManager}, now).session};
   }
+  // As a lone manager that is ready.
+  void answer_start() const {
+    const auto question = static_cast<uint32_t>(Roll::of(header()).question);
+    manager.store(Roll::at(layout), Setting(1, 0, 1).bits());
+    manager.send_store(Roll::at(layout, offsetof(Roll, answers)), bytes_of(ManagerAnswer{question, 0, 1, 1}));
+  }
   void start_admitting() const {
     manager.swap(layout.header.start + offsetof(ControlHeader, admitting), 0, 1);
   }

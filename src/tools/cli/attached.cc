@@ -28,7 +28,8 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
     if (status.policy.devices.at(device).duty.value() == raw(control::Duty::kRemoved)) continue;
     const control::Heads& heads = status.devices[device].heads;
     if (!heads.ok()) return fmt::format("device {} does not answer", device);
-    if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
+    if (obstacle_in(heads.header) != Status::kOk)
+      return fmt::format("no manager has given device {} the policy", device);
     for (const cluster::HostConfig& host : config.hosts) {
       if (status.policy.bans(host.head) || has_agent(heads.of(host.head), seen.at(heads.id))) continue;
       // As after an interrupted `host replace`, which can be repeated only on a running pool.
@@ -66,6 +67,12 @@ Task<> until_none_is(Missing find_missing, Runtime& runtime, cluster::Config con
                       status.policy.pool.split.value(), config.devices.size()));
     }
     const std::string missing = find_missing(config, status);
+    // A device's address was edited while the cluster was down, and nothing else starts its servers.
+    for (const unsigned device : in_pool(config.devices)) {
+      if (obstacle_in(status.devices[device].heads.header) != Status::kUnnamed || missing.empty()) continue;
+      Task<control::ChangeOutcome> moving = view.pool.move(DeviceIndex{} + device, std::nullopt, 1s);
+      co_await moving;
+    }
     if (missing.empty()) co_return;
     if (runtime.now() >= deadline) {
       throw std::runtime_error(fmt::format("after {} s, {}; see the daemons' output in {}", patience / 1s,

@@ -66,8 +66,8 @@ std::string describe(const cluster::HostConfig& host) {
   return fmt::format("{} (head {})", host.name, raw(host.head));
 }
 
-std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome) {
-  if (outcome.saved || !outcome.recorded || outcome.unhindered) return outcome.shortfall();
+std::string explain_shortfall(const cluster::Path& dir, const control::ChangeOutcome& outcome) {
+  if (outcome.managers_needed == 0) return outcome.shortfall();
   Console console({.dir = dir});
   const std::vector<control::DeviceReport> reports =
       console.loop.run(control::read_reports(console.view.services));
@@ -76,11 +76,7 @@ std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome o
     const std::string problem = control::last_heard(reports, Role::kManager, Head{} + index).problem;
     if (!problem.empty()) causes += fmt::format(" Manager {} is running, but {}.", index, printable(problem));
   }
-  if (causes.empty()) return outcome.shortfall();
-  outcome.saved = true;
-  return std::string(
-      trimmed(fmt::format("{} No manager has saved it, so it would not outlive the devices' memory.{}",
-                          outcome.shortfall(), causes)));
+  return outcome.shortfall() + causes;
 }
 
 int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,

@@ -55,8 +55,8 @@ CLI::Option* add_time(CLI::App& app, const std::string& name, Time& time, const 
 // "gpu-7 (head 3)"
 std::string describe(const cluster::HostConfig& host);
 
-// Why a change is not complete. If no manager saved it, this asks the devices what the managers say.
-std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome);
+// Why a change is not complete. If it waits for managers, this asks the devices what the managers say.
+std::string explain_shortfall(const cluster::Path& dir, const control::ChangeOutcome& outcome);
 
 // Prints `done` if the change is complete, and otherwise what is missing. Returns the exit code.
 int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,

@@ -1,9 +1,10 @@
-// `tenure device drain|undrain|remove`: retiring a device while the pool runs.
+// `tenure device drain|undrain|remove|move`: retiring a device, or its server, while the pool runs.
 #include <fmt/core.h>
 
 #include <thread>
 
 #include "control/offers/request.h"
+#include "core/config/address.h"
 #include "core/config/deployment.h"
 #include "core/config/pids.h"
 #include "core/config/runtime_folder.h"
@@ -25,6 +26,8 @@ struct DeviceFlags {
   std::optional<unsigned> index;
   Duration wait = kUsualWait;
   bool force = false;
+  std::optional<std::string> from;
+  ChangeOptions change;
 };
 
 Duty duty_of(const control::PoolStatus& pool, unsigned index) {
@@ -262,6 +265,21 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   return 0;
 }
 
+int move_device(const Common& common, const DeviceFlags& flags) {
+  if (flags.force == flags.from.has_value()) {
+    throw std::invalid_argument(
+        "give either --from with the old server's address, or --force if that server is off for good");
+  }
+  if (flags.from) cluster::parse_address(*flags.from);
+  Console console(common);
+  const unsigned index = flags.index.value_or(0);
+  const std::string& address = console.config.device(index).address;
+  return conclude(
+      common, console.loop.run(console.pool.move(DeviceIndex{} + index, flags.from, flags.change.timeout)),
+      fmt::format("Device {} is now the server at {}.", index, address),
+      {{"index", index}, {"address", address}});
+}
+
 void which_device(CLI::App& app, DeviceFlags& flags) {
   add_count(app, "N", flags.index, "The device's index, counted from 0")->required();
 }
@@ -279,6 +297,16 @@ const Command kUndrain("device undrain", "Let a drained device grant claims agai
                          app.add_flag("--force", flags.force,
                                       "Even if its removal has begun, once that was interrupted");
                        });
+
+const Command kMove("device move", "Put a device's new server, at its address in cluster.toml, into use",
+                    move_device, [](CLI::App& app, DeviceFlags& flags) {
+                      which_device(app, flags);
+                      app.add_option("--from", flags.from,
+                                     "The old server, which stops serving first. Its claims end")
+                          ->type_name("ADDRESS");
+                      app.add_flag("--force", flags.force, "The old server is off for good");
+                      flags.change.add_timeout(app);
+                    });
 
 const Command kRemove("device remove", "Take a device out of the pool", remove_device,
                       [](CLI::App& app, DeviceFlags& flags) {

@@ -134,7 +134,8 @@ int reclaim(const Common& common, const std::string& host) {
 }
 
 int list(const Common& common) {
-  const Listing listing = Fabric(common.dir).list();
+  Fabric fabric(common.dir);  // its links' troubles are forgotten with it
+  const Listing listing = fabric.list();
   Json json = {{"extents", Json::array()}, {"releases", Json::array()}, {"unreachable", listing.unreached}};
   std::vector<std::string> lines;
   for (const Extent& extent : listing.extents) {

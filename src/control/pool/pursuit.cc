@@ -1,0 +1,178 @@
+#include "control/pool/pursuit.h"
+
+#include <fmt/core.h>
+
+#include "control/pool/shares.h"
+
+namespace tenure::control {
+namespace {
+
+constexpr Duration kRetry = 50ms;
+
+class Pursuit {
+ public:
+  Pursuit(Replicas& replicas, Change change, ChangeOutcome& outcome)
+      : runtime_(replicas.ports()[0].reader.runtime()),
+        replicas_(replicas),
+        change_(std::move(change)),
+        outcome_(outcome) {}
+
+  Task<> run() {
+    for (bool is_saved = false;;) {
+      co_await settle();
+      if (!can_record()) {
+        co_await sleep(runtime_, kRetry);
+        continue;
+      }
+      const Policy before = policy_;
+      if (counter_ != 0 && !change_.numbered(policy_, copies_, counter_)) {
+        counter_ = 0;
+        outcome_.saved = is_saved = false;
+      }
+      if (counter_ == 0 && change_.at_once) change_.at_once(policy_, copies_);
+      if (policy_ != before) {
+        outcome_.saved = is_saved = false;
+        outcome_.unshared = !change_.limited.empty();
+        continue;
+      }
+      outcome_.recorded = counter_ != 0 || change_.at_once;
+      if (counter_ == 0 && change_.numbered) {
+        co_await reserve_counter();
+        continue;
+      }
+      if (outcome_.unshared) {
+        const bool ended = co_await share_out(replicas_, policy_, copies_, change_.limited);
+        outcome_.unshared = !ended || !outcome_.unreached.empty();
+      }
+      // The devices are read once more afterwards: one may have lost the change, and caught up before the
+      // save.
+      if (change_.needs_managers && !is_saved) {
+        co_await save();
+        is_saved = true;
+        continue;
+      }
+      outcome_.saved = true;
+      if (outcome_.complete()) co_return;
+      co_await sleep(runtime_, kRetry);
+    }
+  }
+
+ private:
+  bool can_record() const {
+    return std::ranges::any_of(copies_, change_.moving ? &Replica::ok : &Replica::has_policy);
+  }
+
+  Task<> settle() {
+    copies_ = co_await replicas_.settle(policy_, change_.veto);
+    if (!policy_.pool.fits(copies_.size())) {
+      throw std::runtime_error(
+          fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
+                      policy_.pool.split.value(), copies_.size()));
+    }
+    outcome_.unreached.clear();
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      const Status why = obstacle_on(device);
+      if (why != Status::kOk && why != Status::kRemoved)
+        outcome_.unreached.push_back({DeviceIndex{} + device, why});
+    }
+    outcome_.unhindered = outcome_.unreached.empty() && outcome_.managers_needed == 0;
+  }
+
+  Status obstacle_on(size_t device) const {
+    const Replica& copy = copies_[device];
+    if (change_.moving) return raw(*change_.moving) == device ? copy.heads.status : Status::kOk;
+    if (!copy.ok()) return copy.heads.status;
+    if (!policy_.may_serve(device, copy.roll.server)) {
+      return copy.roll.readiness == Readiness::kWaiting ? Status::kNotReady : Status::kUnnamed;
+    }
+    return copy.admitting() ? Status::kOk : Status::kNotReady;
+  }
+
+  // A counter is on most disks, as the floor, before any setting has it. So even a change that reached only
+  // one disk cannot outrank a later one.
+  Task<> reserve_counter() {
+    Question question(replicas_);
+    for (Answers answers; !answers.suffice_to_read();) {
+      const Answers heard = co_await question.listen(copies_, &Answers::suffice_to_read);
+      if (!note(heard.ready(), needed_to_read(heard.managers.value()))) co_await sleep(runtime_, kRetry);
+      co_await settle();
+      answers = question.answers_in(copies_);
+    }
+    const uint32_t counter = policy_.reserve_counter();
+    co_await settle();
+    co_await save();
+    counter_ = counter;
+  }
+
+  // It asks twice. A manager that answered first may since have lost its disk, and caught up from one that
+  // did not have the change yet.
+  Task<> save() {
+    Answers earlier = co_await ask_to_save(std::nullopt);
+    for (;;) {
+      const Answers later = co_await ask_to_save(earlier);
+      if (later.are_most(later.saved_since(earlier))) co_return;
+      earlier = later;
+    }
+  }
+
+  // Ends once most have saved. It listens a little longer if those are not the ones that had `earlier`.
+  Task<Answers> ask_to_save(std::optional<Answers> earlier) {
+    Question question(replicas_);
+    const Question::Enough enough = [&earlier](const Answers& answers) {
+      return answers.are_most(answers.saved_since(earlier.value_or(answers)));
+    };
+    for (;;) {
+      const Answers answers = co_await question.listen(copies_, enough);
+      if (note(answers.saved(), needed_to_save(answers.managers.value()))) co_return answers;
+      co_await sleep(runtime_, kRetry);
+      co_await settle();
+    }
+  }
+
+  // Returns whether they are enough.
+  bool note(ManagerSet heard, unsigned needed) {
+    const bool is_enough = heard.any() && heard.count() >= needed;
+    outcome_.managers_needed = is_enough ? 0 : std::max(needed, 1U);
+    outcome_.managers_heard = heard.count();
+    outcome_.unhindered = outcome_.unreached.empty() && is_enough;
+    return is_enough;
+  }
+
+  Runtime& runtime_;
+  Replicas& replicas_;
+  const Change change_;
+  ChangeOutcome& outcome_;
+  Policy policy_;
+  Change::Copies copies_;
+  uint32_t counter_ = 0;  // until one is reserved
+};
+
+}  // namespace
+
+std::string ChangeOutcome::shortfall() const {
+  if (unhindered && !complete()) return "Every device answers, but the time ran out; run the command again.";
+  std::string text;
+  for (const Unreached& device : unreached) {
+    text += fmt::format("device {}: {}. ", raw(device.device), explain(device.why));
+  }
+  if (managers_needed != 0) {
+    text += managers_heard == 0 ? "No manager has saved it"
+                                : fmt::format("Only {} of the managers answered", managers_heard);
+    text += fmt::format(", and the change waits for {}; start every manager that `tenure health` names. ",
+                        managers_needed);
+  }
+  if (!recorded) return text + "No device is known to have the change; run the command again.";
+  if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
+  if (unshared && unreached.empty()) text += "The quota is not yet shared out; the managers will finish it. ";
+  if (!saved) text += "It is in force, but could be undone until it is saved; run the command again. ";
+  if (!text.empty()) text.pop_back();
+  return text;
+}
+
+Task<bool> pursue(Replicas& replicas, Change change, ChangeOutcome& outcome) {
+  Pursuit pursuit(replicas, std::move(change), outcome);
+  co_await pursuit.run();
+  co_return true;
+}
+
+}  // namespace tenure::control

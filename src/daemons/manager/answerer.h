@@ -1,0 +1,47 @@
+// A manager's part in the quorum: it catches up after its start, and answers the questions that devices
+// carry.
+#pragma once
+
+#include "control/pool/question.h"
+
+namespace tenure::manager {
+
+struct Membership {
+  unsigned index = 0;
+  unsigned managers = 1;
+  bool has_disk = true;
+  bool has_caught_up = false;
+};
+
+// Each call that takes copies REQUIRES that `policy` was just settled with them.
+class Answerer {
+ public:
+  using Copies = std::vector<control::Replica>;
+
+  Answerer(Runtime& runtime, Membership membership, control::Replicas& replicas, control::Policy& policy);
+
+  void answer(const Copies& copies, bool is_saved);
+  // True if it has just become ready, so that new answers are due.
+  Task<bool> catch_up(const Copies& copies);
+
+  bool is_ready() const { return !question_ && policy_.managers.value() == own_.managers; }
+  std::string problem() const;  // empty unless it has waited for a while
+
+ private:
+  bool is_member() const { return own_.index < own_.managers; }
+  std::string obstacle(const Copies& copies, const control::Answers& answers) const;
+  std::string obstacle_alone() const;
+
+  Runtime& runtime_;
+  const Membership own_;
+  const uint32_t start_;
+  control::Replicas& replicas_;
+  control::Policy& policy_;
+  std::optional<control::Question> question_;  // while it catches up
+  std::bitset<kMaxDevices> read_;              // since it began to
+  Instant waits_since_;
+  std::string obstacle_;
+  std::array<std::optional<Channel>, kMaxDevices> channels_;  // each to one memory
+};
+
+}  // namespace tenure::manager

@@ -1,0 +1,92 @@
+#include "daemons/manager/former_servers.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/config/address.h"
+
+namespace tenure::manager {
+namespace {
+
+constexpr int kFileVersion = 2;  // version 1 also had a rank for each
+constexpr Duration kLook = 500ms;
+constexpr size_t kMostFormer = 4;  // of each device
+
+}  // namespace
+
+std::string format_servers(const KnownServers& servers, const std::string& cluster) {
+  nlohmann::ordered_json list = nlohmann::ordered_json::array();
+  for (const KnownServer& server : servers) {
+    list.push_back({{"device", raw(server.device)}, {"address", server.address}, {"blocks", server.blocks}});
+  }
+  return nlohmann::ordered_json{{"version", kFileVersion}, {"cluster", cluster}, {"servers", list}}.dump(2) +
+         "\n";
+}
+
+KnownServers parse_servers(std::string_view text, const std::string& cluster) {
+  const nlohmann::json file = nlohmann::json::parse(text);
+  if (file.at("version") != 1 && file.at("version") != kFileVersion)
+    throw std::runtime_error("it is of another version");
+  KnownServers servers;
+  if (file.at("cluster") != cluster) return servers;
+  for (const nlohmann::json& entry : file.at("servers")) {
+    const KnownServer& server = servers.emplace_back(KnownServer{entry.at("device").get<DeviceIndex>(),
+                                                                 entry.at("address").get<std::string>(),
+                                                                 entry.at("blocks").get<BlockCount>()});
+    cluster::parse_address(server.address);
+    if (server.blocks == 0 || server.blocks > kMaxPoolBlocks)
+      throw std::runtime_error("no device has such memory");
+  }
+  return servers;
+}
+
+FormerServers::FormerServers(control::ManagerPort& port, const control::Heads& present,
+                             const control::Policy& policy, KnownServers& known)
+    : port_(port),
+      device_(port.reader.identity().device_index),
+      present_(present),
+      policy_(policy),
+      known_(known) {
+  watching_ = watch().in_background();
+}
+
+KnownServers FormerServers::former() const {
+  KnownServers servers = known_;
+  std::erase_if(servers, [this](const KnownServer& server) {
+    return server.device != device_ || server.address == port_.site.endpoint.address;
+  });
+  return servers;
+}
+
+void FormerServers::note_present() {
+  const KnownServer present{device_, port_.site.endpoint.address, port_.site.blocks};
+  if (std::ranges::count(known_, present) != 0) return;
+  std::erase_if(known_, [&](const KnownServer& server) { return server.address == present.address; });
+  if (const KnownServers others = former(); others.size() > kMostFormer) std::erase(known_, others.front());
+  known_.push_back(present);
+}
+
+Task<> FormerServers::watch() {
+  for (;;) {
+    if (present_.ok()) note_present();
+    std::string problem;
+    for (const KnownServer& server : former()) {
+      control::ManagerPort other = port_.at({.endpoint = {server.address}, .blocks = server.blocks});
+      const control::Replica copy = co_await control::bring_bans(other, policy_);
+      const Status status = copy.heads.status;
+      if (status == Status::kBadKey || status == Status::kMisplaced)
+        std::erase(known_, server);  // another's now
+      // Both addresses may lead to one server.
+      if (!copy.serves() || !present_.ok() || copy.roll.server == Roll::of(present_.header).server) continue;
+      problem = fmt::format(
+          "device {0} still runs at {1}, so the server at {2} is kept out of use; correct the address in "
+          "cluster.toml, or run `tenure device move {0} --from {1}`",
+          raw(device_), server.address, port_.site.endpoint.address);
+    }
+    problem_ = problem;
+    co_await sleep(port_.reader.runtime(), kLook);
+  }
+}
+
+}  // namespace tenure::manager

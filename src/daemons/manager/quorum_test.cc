@@ -1,0 +1,326 @@
+// Devices and managers that start with an old policy or none, and changes that wait for most managers.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "control/pool/operator.h"
+#include "control/pool/testing.h"
+#include "daemons/manager/manager.h"
+
+namespace tenure::manager {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Head kHead{5};
+constexpr DeviceIndex kFirst{0};
+
+struct QuorumDisk : ManagerEnvironment {
+  Task<bool> save(const control::Policy& saved) override {
+    if (takes(saved)) past.push_back(policy = saved);
+    co_return takes(saved);
+  }
+  control::Policy policy;
+  std::vector<control::Policy> past{1};
+  std::function<bool(const control::Policy&)> takes = [](const control::Policy&) { return true; };
+};
+
+class Quorum : public testing::Test {
+ protected:
+  device::Rig& add_server() {
+    const size_t index = pool.rigs.size();
+    device::Rig& added = pool.add(1024);
+    added.options.index = static_cast<DeviceIndex>(index);
+    added.options.server = ServerName{static_cast<uint32_t>(2 * index + 1)};
+    pool.wipe(index);
+    return added;
+  }
+  void begin(unsigned count) {
+    listed = count;
+    for (unsigned index = 0; index < count; ++index) start(index);
+    pool.pass(1s);
+    ASSERT_TRUE(run(&control::Operator::set_silence, 1h).complete());
+  }
+  void start(unsigned index) {
+    managers[index] = std::make_unique<Manager>(
+        pool, ManagerOptions{.index = index, .managers = listed, .devices = pool.sites}, disks[index],
+        disks[index].policy);
+  }
+  void start_with(unsigned index, const control::Policy& disk) {
+    disks[index].policy = disk;
+    start(index);
+  }
+  void restart(device::Rig& device) {
+    pool.reset_links();
+    device.open(device::kStart + pool.now().time_since_epoch());
+  }
+  void wipe(size_t device) {
+    pool.reset_links();
+    pool.wipe(device);
+  }
+  control::ChangeOutcome run(auto command, auto... arguments) {
+    control::Operator op(pool, pool.sites, {});
+    return pool.run((op.*command)(arguments..., 3s));
+  }
+  control::ChangeOutcome ban() { return run(&control::Operator::ban, kHead); }
+  control::ChangeOutcome unban() { return run(&control::Operator::unban, kHead); }
+  Status attach_after(Duration time) {
+    pool.pass(time);
+    return rig.try_attach(raw(kHead));
+  }
+
+  control::TestPool pool;
+  device::Rig& rig = add_server();
+  unsigned listed = 0;
+  std::array<QuorumDisk, 5> disks;
+  std::array<std::unique_ptr<Manager>, 5> managers;
+};
+
+TEST_F(Quorum, ARestartedDeviceKeepsItsClaimsAndTakesBeatsButServesOnlyOnceTwoOfThreeHaveAnswered) {
+  begin(3);
+  const Identity worker = rig.worker(1).identity();
+  ASSERT_EQ(rig.claim(rig.connect(worker), 0, 4), Status::kOk);
+  managers[1].reset();
+  managers[2].reset();
+  restart(rig);
+  EXPECT_EQ(attach_after(1min), Status::kNotReady);
+  EXPECT_EQ(rig.admit(worker, device::kStart + 1h).status, Status::kNotReady);
+  // As it does for an agent that is stopped.
+  const device::Client stand_in = rig.connect(Credential{worker}.for_purpose(Purpose::kWatch).identity);
+  EXPECT_EQ(stand_in.store(rig.layout.heads.at(1) + offsetof(HeadRecord, beat), 7), Status::kOk);
+  EXPECT_NE(stand_in.store(Address{0}, "data"), Status::kOk);
+  EXPECT_NE(rig.claim(stand_in, 4), Status::kOk);
+  start(1);
+  start(2);
+  EXPECT_EQ(attach_after(500ms), Status::kOk);
+  EXPECT_EQ(stand_in.store(Address{0}, "data"), Status::kOk);
+}
+
+TEST_F(Quorum, OneOfThreeManagersIsNeverMissed) {
+  begin(3);
+  managers[0].reset();
+  EXPECT_TRUE(ban().complete());
+  wipe(0);
+  EXPECT_EQ(attach_after(250ms), Status::kBanned);
+  EXPECT_TRUE(unban().complete());
+  restart(rig);
+  EXPECT_EQ(attach_after(250ms), Status::kOk);
+}
+
+TEST_F(Quorum, WithoutAMajorityABanActsAndAnUnbanWaits) {
+  begin(2);
+  managers[1].reset();
+  const control::ChangeOutcome outcome = ban();
+  EXPECT_TRUE(outcome.recorded && !outcome.complete());
+  EXPECT_THAT(outcome.shortfall(), HasSubstr("Only 1 of the managers answered, and the change waits for 2"));
+  EXPECT_FALSE(unban().recorded);
+  EXPECT_EQ(attach_after(2s), Status::kBanned);
+}
+
+TEST_F(Quorum, AManagerWithAnOldDiskAndOneThatMissedTheBanAdmitNobody) {
+  begin(3);
+  const control::Policy old = disks[1].policy;
+  managers[2].reset();
+  ASSERT_TRUE(ban().complete());
+  managers[0].reset();
+  managers[1].reset();
+  wipe(0);
+  start_with(1, old);
+  start(2);
+  EXPECT_EQ(attach_after(1min), Status::kNotReady);
+  EXPECT_THAT(managers[1]->problem(), HasSubstr("waits for the other managers"));
+  start(0);
+  EXPECT_EQ(attach_after(1s), Status::kBanned);
+  EXPECT_EQ(managers[1]->problem(), "");
+}
+
+TEST_F(Quorum, AChangeThatReachedOneDiskUndoesNoLaterOne) {
+  begin(3);
+  ASSERT_TRUE(ban().complete());
+  for (const unsigned index : {0, 1})
+    disks[index].takes = [](const control::Policy& policy) { return policy.bans(kHead); };
+  const control::ChangeOutcome outcome = unban();
+  ASSERT_TRUE(outcome.recorded && !outcome.complete());
+  const control::Policy lost = disks[2].policy;
+  ASSERT_FALSE(lost.bans(kHead));
+  for (auto& manager : managers) manager.reset();
+  wipe(0);
+  disks[2].policy = {};
+  begin(3);
+  ASSERT_TRUE(ban().complete());
+  EXPECT_GT(disks[0].policy.heads[kHead].banned, lost.heads.at(kHead).banned);
+  start_with(2, lost);
+  EXPECT_EQ(attach_after(3s), Status::kBanned);
+}
+
+TEST_F(Quorum, ALoneManagerWithAnOldDiskWaitsForEveryDevice) {
+  add_server();
+  begin(1);
+  const control::Policy old = disks[0].policy;
+  ASSERT_TRUE(ban().complete());
+  managers[0].reset();
+  pool.down[1] = true;
+  wipe(0);
+  start_with(0, old);
+  EXPECT_EQ(attach_after(1min), Status::kNotReady);
+  EXPECT_THAT(managers[0]->problem(), HasSubstr("until it has read device 1"));
+  pool.down[1] = false;
+  EXPECT_EQ(attach_after(5s), Status::kBanned);
+}
+
+TEST_F(Quorum, ALoneManagerStopsWaitingForADeviceThatIsRemoved) {
+  add_server();
+  begin(1);
+  pool.down[1] = true;
+  start(0);
+  EXPECT_TRUE(run(&control::Operator::set_duty, DeviceIndex{1}, control::Duty::kRemoved).saved);
+}
+
+TEST_F(Quorum, ManagersAreAddedOnceAllHaveTheNewFile) {
+  begin(1);
+  ASSERT_TRUE(ban().complete());
+  listed = 3;
+  start(1);
+  start(2);
+  pool.pass(3s);
+  EXPECT_THAT(managers[1]->problem(), HasSubstr("has 3 [[manager]] and the pool has 1"));
+  EXPECT_TRUE(ban().complete());
+  start(0);
+  pool.pass(1s);
+  managers[0].reset();
+  wipe(0);
+  EXPECT_EQ(attach_after(1s), Status::kBanned);
+  EXPECT_TRUE(unban().complete());
+}
+
+TEST_F(Quorum, ManagersAreTakenAwayOneAtATime) {
+  begin(3);
+  for (auto& manager : managers) manager.reset();
+  listed = 1;
+  start(0);
+  EXPECT_FALSE(unban().complete());
+  EXPECT_THAT(managers[0]->problem(), HasSubstr("one at a time"));
+  begin(2);
+  managers[1].reset();
+  start(2);  // which the file no longer lists
+  EXPECT_FALSE(unban().complete());
+  begin(1);
+}
+
+TEST_F(Quorum, DevicesOfTheLastReleaseCarryTheQuestionsAndGetTheBans) {
+  rig.options.server = {};
+  pool.features = {};
+  wipe(0);
+  begin(3);
+  ASSERT_TRUE(ban().complete());
+  managers[0].reset();
+  managers[1].reset();
+  wipe(0);
+  EXPECT_EQ(attach_after(5s), Status::kNotReady);
+  start(0);
+  start(1);
+  EXPECT_EQ(attach_after(1s), Status::kBanned);
+}
+
+// One disk at a time goes back, and any process starts again at any moment.
+TEST_F(Quorum, NoFaultsUndoACompleteChange) {
+  begin(3);
+  std::mt19937 chance(1);  // NOLINT(cert-msc51-cpp)
+  const auto disturb = [&] {
+    pool.pass(static_cast<int>(chance() % (1 << chance() % 18)) * 1us);
+    const unsigned index = chance() % 4;
+    if (index == 3) return wipe(0);
+    if (chance() % 3 == 0) return managers[index].reset();
+    start_with(index, index == 0 ? disks[0].past[chance() % disks[0].past.size()] : disks[index].policy);
+  };
+  unsigned judged = 0;
+  for (int turn = 0; turn < 300; ++turn) {
+    const bool bans = turn % 2 == 0;
+    control::Operator op(pool, pool.sites, {});
+    Task<control::ChangeOutcome> change = bans ? op.ban(kHead, 2s) : op.unban(kHead, 2s);
+    for (int fault = 0; fault < 3; ++fault) disturb();
+    if (!pool.run(std::move(change)).complete()) continue;
+    for (int fault = 0; fault < 6; ++fault, disturb()) {
+      if (obstacle_in(rig.header()) != Status::kOk) continue;
+      ASSERT_EQ(rig.manager.read<PolicyRecord>(rig.layout.policy.at(raw(kHead))).banned.value(), bans)
+          << turn;
+      ++judged;
+    }
+  }
+  EXPECT_GT(judged, 100);
+}
+
+TEST(Answers, AManagerThatStartedAgainBetweenTwoAskingsDoesNotCount) {
+  control::Answers first{{1, 0, 3}, {{{1, 11, 3, 1, 1}, {1, 12, 3, 1, 1}}}};
+  control::Answers second = first;
+  EXPECT_TRUE(second.are_most(second.saved_since(first)));
+  second.given[1].start = 13;
+  EXPECT_FALSE(second.are_most(second.saved_since(first)));
+}
+
+// The pool's only device gets another server, with new memory.
+class Spare : public Quorum {
+ protected:
+  Spare() {
+    begin(1);
+    rig.attach(1);
+    add_server().options.index = kFirst;
+    wipe(1);
+    pool.sites.erase(pool.sites.begin());
+    start(0);
+    pool.pass(2s);
+  }
+  control::ChangeOutcome move(const std::optional<std::string>& from) {
+    return run(&control::Operator::move, kFirst, from);
+  }
+  Status on_spare() {
+    pool.pass(1s);
+    return obstacle_in(pool.rigs[1].header());
+  }
+};
+
+TEST_F(Spare, ServesOnlyAfterAMoveHasStoppedTheOldServer) {
+  disks[0].servers.clear();
+  EXPECT_EQ(on_spare(), Status::kUnnamed);
+  EXPECT_THAT(ban().shortfall(), HasSubstr("tenure device move"));
+  EXPECT_TRUE(rig.record(1).tenancy.is_live());
+  ASSERT_TRUE(move("0").complete());
+  EXPECT_FALSE(rig.record(1).tenancy.is_live());
+  EXPECT_EQ(attach_after(0s), Status::kNotReady);
+  EXPECT_EQ(on_spare(), Status::kOk);
+}
+
+TEST_F(Spare, ARepeatedMoveCostsNoClaim) {
+  ASSERT_TRUE(move("0").complete());
+  ASSERT_EQ(on_spare(), Status::kOk);
+  pool.rigs[1].attach(1);
+  EXPECT_TRUE(move("0").complete() && move(std::nullopt).complete());
+  EXPECT_TRUE(pool.rigs[1].record(1).tenancy.is_live());
+}
+
+TEST_F(Spare, AnOldServerThatIsOutOfReachNeedsForceAndStopsWhenItIsReached) {
+  pool.down[0] = true;
+  EXPECT_THROW(move("0"), std::runtime_error);
+  EXPECT_THROW(move("1"), std::runtime_error);
+  EXPECT_EQ(on_spare(), Status::kUnnamed);
+  ASSERT_TRUE(move(std::nullopt).complete());
+  EXPECT_EQ(on_spare(), Status::kOk);
+  pool.down[0] = false;
+  EXPECT_EQ(attach_after(3s), Status::kNotReady);
+  EXPECT_FALSE(rig.record(1).tenancy.is_live());
+}
+
+TEST_F(Quorum, MemoryThatGetsANewAddressNeedsNoMoveAndNorDoesTheNextThere) {
+  begin(1);
+  rig.attach(1);
+  rig.options.server = ServerName{77};
+  restart(rig);
+  EXPECT_EQ(attach_after(1s), Status::kOk);
+  EXPECT_TRUE(rig.record(1).tenancy.is_live());
+  wipe(0);
+  EXPECT_EQ(attach_after(1s), Status::kOk);
+}
+
+}  // namespace
+}  // namespace tenure::manager

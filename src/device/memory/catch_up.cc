@@ -1,0 +1,87 @@
+#include "device/memory/catch_up.h"
+
+namespace tenure::device {
+
+CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions& options)
+    : memory_(memory),
+      control_(control),
+      roll_(memory.at<Roll>(Roll::at(memory.layout()))),
+      own_(options.server),
+      name_(memory.layout().servers.at(raw(options.index))),
+      ring_(options.ring),
+      chance_(raw(options.id_if_new)) {
+  roll_.server = own_;
+  roll_.readiness = Readiness::kCaughtUp;
+  if (own_ != ServerName{}) ask();
+}
+
+Status CatchUp::verdict_on_workers(DeviceTime now) {
+  constexpr Duration kUsualWait = 500ms;
+  DeviceTime none{};
+  first_call_.compare_exchange_strong(none, now);
+  if (serves()) return Status::kOk;
+  return now < first_call_.load() + kUsualWait ? Status::kBroken : Status::kNotReady;
+}
+
+void CatchUp::wait_again() {
+  if (own_ == ServerName{}) return;
+  const std::lock_guard lock(reviewing_);
+  ask();
+  if (ring_) ring_(std::nullopt);
+}
+
+void CatchUp::review() {
+  if (own_ == ServerName{}) return;
+  const std::lock_guard lock(reviewing_);
+  Roll seen;
+  control_.copy_out(Roll::at(memory_.layout()), room_of(seen));
+  const Setting name =
+      get(memory_.at<Setting>(name_));  // after the answers, whose managers may have brought it
+  if (!is_named(name)) {
+    show(Readiness::kUnnamed);
+  } else if (seen.readiness == Readiness::kUnnamed) {
+    ask();  // changes did not wait for it when the earlier answers were given
+  } else if (seen.readiness == Readiness::kWaiting && seen.has_all_since(asked_)) {
+    take_name(name);
+  }
+  const bool is_asked = std::exchange(rung_for_, seen.question) != seen.question;
+  if (ring_ && (is_asked || readiness_ != seen.readiness)) ring_(std::nullopt);
+}
+
+// Memory has one server at a time, so it stays the named one when its address changes.
+bool CatchUp::is_named(Setting name) const {
+  const ServerName named{name.value()};
+  return name == Setting() || named == own_ ||
+         (named != ServerName{} && named == memory_.superblock().served_as);
+}
+
+void CatchUp::ask() {
+  show(is_named(get(memory_.at<Setting>(name_))) ? Readiness::kWaiting : Readiness::kUnnamed);
+  chance_ = chance_ * 6364136223846793005 + 1442695040888963407;
+  asked_ = chance_ >> 32;
+  const std::lock_guard lock(control_.lock_of(Roll::at(memory_.layout(), offsetof(Roll, question))));
+  put(roll_.question, asked_);
+}
+
+// It raises the author and not the counter, so that any move outranks this.
+void CatchUp::take_name(Setting held) {
+  const std::lock_guard lock(control_.lock_of(name_));
+  Setting& name = memory_.at<Setting>(name_);
+  if (get(name) != held) return;  // that CAS is reviewed next
+  if (held.value() != raw(own_)) {
+    const Setting same(std::max(held.counter(), 1U), held.author(), raw(own_));
+    put(name, std::bit_cast<Setting>(same.bits() + Setting(0, 1, 0).bits()));
+  }
+  put(memory_.superblock().served_as, own_);
+  show(Readiness::kCaughtUp);
+}
+
+// Loads take whole words.
+void CatchUp::show(Readiness readiness) {
+  if (readiness_ == readiness) return;
+  readiness_ = readiness;
+  put(memory_.at<uint64_t>(Roll::at(memory_.layout(), offsetof(Roll, server))),
+      uint64_t{raw(readiness)} << 32 | raw(own_));
+}
+
+}  // namespace tenure::device
