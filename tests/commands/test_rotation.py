@@ -315,10 +315,10 @@ def test_a_replacement_that_reaches_a_device_late_ends_the_same_machines_claims(
     rack = start_rack(devices=2)
     worker = rack.connect("h0")
     claims = [worker.claim(400) for _ in range(2)]
-    rack.daemons["d1"].kill()
+    rack.daemons["d1"].pause()
     rack.tenure("host", "replace", "h0", check=False)
     with dead(rack.daemons["m0"]):
-        rack.start("d1")
+        rack.daemons["d1"].resume()
         rack.renew("h0")
         later = rack.connect("h0")
         fresh = [later.claim(blocks, wait=True, timeout=60) for blocks in (300, 300)]  # one on each device

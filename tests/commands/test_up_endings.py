@@ -345,10 +345,11 @@ def test_a_manager_without_its_disk_admits_no_banned_host_to_new_memory(configur
         cluster.devices[0].memory,
     )
     mend = spoil(cluster)
-    kill_and_await_the_next(cluster, manager)
+    os.kill(manager, signal.SIGSTOP)  # so that the next one finds no device with the policy
     memory.unlink()
     memory.touch()
     kill_and_await_the_next(cluster, device)
+    kill_and_await_the_next(cluster, manager)
     wait_until(lambda: get(page, "/healthz")[0] == 200)
     for head in (0, 1):  # the manager cannot tell which of them is banned
         with pytest.raises(tenure.Error):

@@ -121,13 +121,14 @@ def test_running_hosts_follow_devices_that_swap_addresses(configure):
 
 
 def test_a_device_whose_block_numbers_have_moved_is_not_used(configure):
-    cluster = configure(transport="tcp", devices=2).start()
+    cluster = configure(transport="tcp", devices=2, managers=3).start()
     worker = cluster.connect(0)
     old = max(worker.claim(1000), worker.claim(1000), key=lambda claim: claim.blocks[0])
     with dead(cluster.devices[0]):
         cluster.devices[0].wipe_memory()
         edit_config(cluster, lambda text: text.replace('size = "2 GiB"', 'size = "4 GiB"', 1))
-        cluster.managers[0].restart()
+        for manager in cluster.managers:
+            manager.restart()
 
     def is_out_of_reach():
         with contextlib.suppress(tenure.Unavailable):

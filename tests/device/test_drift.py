@@ -105,7 +105,9 @@ def test_an_earlier_folder_is_named_and_passes_no_half_of_the_pool(configure, tm
     assert not (earlier / "keys" / "root.next.key").exists()
 
     move_manager(cluster, earlier)
-    has_problems(cluster, ("device-unwatched", "Device 1"), ("config-differs", "Manager 0"))
+    has_problems(
+        cluster, ("device-unwatched", "Device 1"), ("config-differs", "Manager 0"), ("not-ready", "Manager 0")
+    )
     shutil.copy(cluster.dir / "cluster.toml", earlier)
     has_problems(cluster)
     run(TENURE, "down", "--dir", earlier, check=False)

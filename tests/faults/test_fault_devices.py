@@ -87,7 +87,7 @@ def test_a_call_outlives_the_device_that_it_was_sent_to(tapped, op, sent):
 @pytest.mark.parametrize("disk", ["old", "empty"])
 @pytest.mark.parametrize("memory", ["wiped", "copied", "restored"])
 def test_other_memory_fences_every_holder_and_bans_hold(configure, transport, memory, disk, tmp_path):
-    cluster = configure(transport=transport, hosts=3, size="1GiB", managers=2).start()
+    cluster = configure(transport=transport, hosts=3, size="1GiB", managers=3).start()
     device, forgetful = cluster.devices[0], cluster.managers[0]
     cluster.tenure("quota", 1, "1GiB")
     wait_until(lambda: all(any(manager.disk.glob("*.json")) for manager in cluster.managers))

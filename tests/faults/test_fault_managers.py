@@ -109,7 +109,7 @@ def hang_disk(manager):
 
 
 def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
-    cluster = configure(size="8GiB", managers=2).start()
+    cluster = configure(size="8GiB", managers=3).start()
     hung = cluster.managers[0]
     cluster.tenure("quota", 0, "512MiB", "--timeout", "60s")
     wait_until((hung.disk / "policy.json").exists)
@@ -133,7 +133,7 @@ def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
 
 
 def test_a_manager_whose_disk_hangs_stops_when_told(configure):
-    cluster = configure(managers=2).start()
+    cluster = configure(managers=3).start()
     hung = cluster.managers[0]
     cluster.tenure("quota", 0, "512MiB", "--timeout", "60s")
     wait_until(

@@ -151,6 +151,7 @@ def test_the_page_marks_what_is_partial_or_old_and_shows_shares(configure, brows
     cluster.managers[0].pause()  # its request neither fails nor ends
     shows(browser, "#notice", "s old")
     assert browser.execute_script("return document.body.className") == "stale"
+    cluster.managers[0].resume()
     cluster.devices[1].start()
     assert all(claim.release() for claim in claims)
 

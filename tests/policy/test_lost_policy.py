@@ -14,13 +14,14 @@ from snapshots import Snapshot
 pytestmark = pytest.mark.release_only
 
 
-def open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(reason=reason, raises=AssertionError))
-
-
 def have_one_policy(managers):
     files = [manager.disk / "policy.json" for manager in managers]
     return len({file.exists() and file.read_text() for file in files}) == 1
+
+
+def is_saved(done):
+    print(done.stderr)
+    return done.stderr.rstrip().endswith("the managers will finish it.")
 
 
 def is_live(cluster, head):
@@ -53,22 +54,28 @@ def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(c
     assert not (ban.returncode == 0 and lifted), "a complete ban was lost"
 
 
-@pytest.mark.parametrize(
-    "told", ["d0 m0 h0 h1", "m0 h0 h1", open_bug("m0 h1", "nobody who knows of the removal is needed")]
-)
+@pytest.mark.parametrize("told", ["d0 m0 h0 h1", "m0 h0 h1", "m0 h1"])
 def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack, told):
-    rack = start_rack(hosts=2, devices=2, managers=2)
-    rack.daemons["m1"].kill()  # so it misses the new cluster.toml
-    for name in ("m0", "h0", "h1"):  # so that no request of theirs waits at the paused device
+    rack = start_rack(hosts=2, devices=2, managers=3)
+    others = ("m0", "m1", "m2", "h0", "h1")
+    for name in others:  # so that no request of theirs waits at the paused device
         rack.daemons[name].stop()
     with paused(rack.daemons["d1"]):
-        for name in ("m0", "h0", "h1"):
+        for name in others:
             rack.start(name)
+        wait_until(
+            lambda: json.loads(rack.tenure("unban", "h1", "--json", "--timeout", "3s", check=False).stdout)[
+                "recorded"
+            ],
+            timeout=60,
+        )
+        rack.daemons["m1"].kill()  # so it misses the new cluster.toml
         rack.tenure("device", "remove", 1, "--force")
         for name in told.split():
             rack.install(name)
         rack.tenure("ban", "h1", "--timeout", "60s")
         rack.daemons["m0"].kill()
+        rack.daemons["m2"].kill()
         rack.power_off("d0")
         if "h0" not in told:
             rack.daemons["h0"].kill()  # so it forgets what device 0 has told it
@@ -77,6 +84,10 @@ def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack, told):
         rack.start("h0")
     rack.start("m1")
     assert not watch(lambda: rack.state_of(1) == "live", 8), "the banned host was admitted"
+    rack.start("m0")
+    rack.start("m2")
+    rack.wait_live(0)
+    assert rack.state_of(1) == "banned"
 
 
 def test_new_memory_needs_no_absent_manager_once_a_host_is_back_on_the_other_device(start_rack):
@@ -90,30 +101,25 @@ def test_new_memory_needs_no_absent_manager_once_a_host_is_back_on_the_other_dev
     wait_until(lambda: rack.status()["devices"][0]["state"] == "serving", timeout=60)
 
 
-@pytest.mark.parametrize(
-    "past", [(0, None), (1, None), (3, None), (3, 0), open_bug((3, 3600), "the lost leap seems the later")]
-)
-def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure, past):
-    leaps, clock_lead = past  # of the device that leapt; 0.3.0 notes no time
-    cluster = configure(devices=2, managers=2).start()
-    away, file = cluster.managers[1], cluster.managers[1].disk / "policy.json"
-    for command in ("ban", "unban"):
-        cluster.tenure(command, 1, "--timeout", "60s")
-    wait_until(lambda: have_one_policy(cluster.managers))
-    with dead(away):
-        # As 150 more bans and unbans would leave it, had they reached only device 0 and this manager.
-        policy = json.loads(file.read_text())
-        policy["heads"][0]["banned"]["counter"] += 300
-        if leaps:
-            floor = policy["pool"].setdefault("counter_floor", {"counter": 0, "author": 0, "value": 1})
-            floor["counter"] += 256 * leaps
-        if clock_lead is not None:
-            policy["leaps"] = [{"floor": floor["counter"], "time": int((time.time() + clock_lead) * 100)}]
-        file.write_text(json.dumps(policy))
-        with dead(cluster.devices[0]):
-            cluster.devices[0].wipe_memory()
-        cluster.wait_attached()
-        cluster.tenure("ban", 1, "--timeout", "60s")
+def test_a_ban_outranks_earlier_changes_that_the_devices_have_lost_and_a_stopped_manager_has(configure):
+    cluster = configure(devices=2, managers=3).start()
+    with dead(cluster.devices[1]):
+        for command in ("ban", "unban") * 2:
+            wait_until(
+                lambda command=command: is_saved(cluster.tenure(command, 1, "--timeout", "1s", check=False)),
+                timeout=60,
+            )
+        cluster.managers[2].kill()
+        cluster.managers[1].pause()
+        cluster.managers[0].pause()
+        cluster.devices[0].kill()
+        cluster.devices[0].wipe_memory()
+    cluster.devices[0].start()
+    assert cluster.tenure("ban", 1, "--timeout", "2s", check=False).returncode == 1
+    cluster.managers[0].resume()
+    cluster.managers[1].resume()
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    cluster.managers[2].start()
     assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"
 
 

@@ -133,10 +133,10 @@ def test_a_host_is_not_called_banned_while_a_device_that_missed_the_ban_lets_it_
     worker = cluster.connect(head=0)
     claim = max((worker.claim(blocks=16) for _ in range(2)), key=lambda each: each.blocks[0])
     cluster.managers[0].kill()
-    cluster.devices[1].kill()
+    cluster.devices[1].pause()
     cluster.tenure("ban", 0, "--timeout", "3s", check=False)
     wait_for_host(cluster, 0, state="banning", pending_on=[1])
-    cluster.devices[1].start()
+    cluster.devices[1].resume()
     claim.write(0, b"still here", timeout=30)
     assert (cluster.host(0)["state"], cluster.host(0)["pending_on"]) == ("banning", [1])
     assert "may still use device 1" in cluster.tenure("status").stdout
@@ -157,17 +157,19 @@ def test_with_no_manager_a_fence_is_complete_and_a_ban_is_not(configure):
 
 
 def test_a_wiped_device_waits_for_every_manager_and_keeps_the_bans(configure):
-    cluster = configure(managers=2).start()
-    informed, behind = cluster.managers
+    cluster = configure(managers=3).start()
+    *informed, behind = cluster.managers
     behind.kill()
     cluster.tenure("ban", 0)
-    informed.kill()
+    for manager in informed:
+        manager.kill()
     wipe(cluster.devices[0])
     behind.start()
     wait_until(lambda: "waits for the policy" in cluster.agents[0].said().rpartition("is over")[2])
     time.sleep(0.5)
     assert device_states(cluster) == ["new"]
-    informed.start()
+    for manager in informed:
+        manager.start()
     cluster.wait_attached(1)
     assert (cluster.host(0)["state"], cluster.host(0)["incarnation"]) == ("banned", 0)
 
@@ -179,13 +181,14 @@ def test_a_wiped_device_takes_the_policy_from_a_survivor(configure):
         manager.kill()
         manager.wipe_disk()
     wipe(cluster.devices[0])
-    cluster.managers[0].start()
+    for manager in cluster.managers:
+        manager.start()
     cluster.wait_attached(1)
     assert (cluster.host(0)["state"], incarnations(cluster, 0)) == ("banned", [0, 1])
 
 
 def test_an_old_disk_does_not_bring_a_ban_back(configure):
-    cluster = configure(managers=2).start()
+    cluster = configure(managers=3).start()
     old = cluster.managers[0]
     cluster.tenure("ban", 0)
     wait_until((old.disk / "policy.json").exists)
@@ -224,7 +227,7 @@ def test_a_quota_holds_over_all_devices_and_takes_nothing_away(configure):
 
 
 def test_an_excess_on_one_device_leaves_no_room_on_another_until_it_is_released(configure):
-    cluster = configure(devices=2, managers=2).start()
+    cluster = configure(devices=2, managers=3).start()
     worker = cluster.connect(head=0)
     excess = worker.claim(blocks=90)
     cluster.managers[1].pause()

@@ -40,10 +40,14 @@ class Move:
         for file in (self.rack.top / name / "cluster.toml" for name in names):
             file.write_text(file.read_text().replace(*(reversed(ports) if back else ports)))
 
-    def admit_the_spare_unused(self):
-        with paused(self.rack.daemons["d0"]):
-            self.tell("admin", "m0")
-            wait_until(lambda: self.state() == "serving", timeout=60)
+    def order(self, *how):
+        wait_until(lambda: self.state() not in (None, "unreachable"), timeout=60)
+        self.rack.tenure("device", "move", 0, *how, "--timeout", "60s")
+        wait_until(lambda: self.state() == "serving", timeout=60)
+
+    def force(self, *told, back=False):
+        self.tell(*told, back=back)
+        self.order("--force")
 
     def is_named(self):
         return f"still runs at {self.old}" in self.rack.tenure("health", check=False).stdout
@@ -73,17 +77,17 @@ def test_the_spare_serves_only_once_the_old_server_has_stopped(move, devices):
     ban = move.rack.tenure("ban", "h1", "--timeout", "1s", "--json", check=False)
     assert ban.returncode == 1 and 0 in json.loads(ban.stdout)["unreachable"]
     assert wait_until(move.state) != "serving" and move.claim.read(0, 4) == b"kept"
-    move.rack.daemons["d0"].kill()
-    wait_until(lambda: move.state() == "serving", timeout=60)
+    move.order("--from", move.old)
+    assert move.state(at="d0") == "unnamed"
+    move.rack.tenure("unban", "h1", "--timeout", "60s")
+    move.rack.wait_live(1)
 
 
-@pytest.mark.parametrize("both_serve", [False, True])
-def test_an_address_that_was_changed_by_mistake_costs_no_claim(move, both_serve):
+def test_an_address_that_was_changed_by_mistake_costs_no_claim(move):
     move = move()
-    if both_serve:
-        move.admit_the_spare_unused()
-    else:
+    with paused(move.rack.daemons["d0"]):
         move.tell("admin", "m0")
+        wait_until(lambda: move.state() == "unnamed", timeout=60)
     wait_until(move.is_named, timeout=60)
     move.tell("admin", "m0", back=True)
     move.rack.tenure("quota", "h1", "1GiB", "--timeout", "60s")
@@ -93,7 +97,7 @@ def test_an_address_that_was_changed_by_mistake_costs_no_claim(move, both_serve)
 def test_an_old_server_that_was_out_of_reach_is_shut_when_it_answers(move):
     move = move()
     with paused(move.rack.daemons["d0"]):
-        move.tell("admin", "m0", "h1")
+        move.force("admin", "m0", "h1")
         move.rack.wait_live(1)
         kept = move.rack.connect("h1").claim(8)
     wait_until(move.is_fenced, timeout=60)
@@ -112,8 +116,7 @@ def test_a_command_with_the_new_address_does_not_admit_the_spare(move):
 
 def replace_behind_a_managers_back(move):
     """Returns claims on both devices. Manager 1 and the old server are away, and have the old address."""
-    move.tell("admin", "m0", "h1")
-    wait_until(lambda: move.state() == "serving", timeout=60)
+    move.force("admin", "m0", "m2", "h1")
     worker = move.rack.connect("h1")
     return [worker.claim(300, wait=True, timeout=60) for _ in range(2)]
 
@@ -121,7 +124,7 @@ def replace_behind_a_managers_back(move):
 @pytest.mark.release_only
 @pytest.mark.parametrize("boots", [False, True])
 def test_a_manager_with_the_old_address_cannot_bring_back_the_old_server(move, boots):
-    move = move(devices=2, managers=2)
+    move = move(devices=2, managers=3)
     rack, daemons = move.rack, move.rack.daemons
     move.claim.release()
     with dead(daemons["m1"]):
@@ -130,8 +133,11 @@ def test_a_manager_with_the_old_address_cannot_bring_back_the_old_server(move, b
         if boots:
             rack.power_off("d0")
             rack.start("d0")
-    wait_until(lambda: "device 0 has left" in rack.tenure("health", check=False).stdout, timeout=60)
-    with dead(daemons["m0"]):
+    wait_until(lambda: move.state(at="m1") == "unnamed", timeout=60)
+    wait_until(
+        lambda: "Manager 1 does not reach device 0" in rack.tenure("health", check=False).stdout, timeout=60
+    )
+    with dead(daemons["m0"], daemons["m2"]):
         assert not watch(lambda: move.state(at="m1") == "serving", 7)
     assert not watch(lambda: move.state() != "serving", 2)
     assert [claim.read(0, 1) for claim in claims] == [b"\0"] * 2
@@ -141,12 +147,10 @@ def test_a_manager_with_the_old_address_cannot_bring_back_the_old_server(move, b
 def test_a_device_can_return_to_a_server_that_was_shut(move):
     move = move()
     with paused(move.rack.daemons["d0"]):
-        move.tell("admin", "m0", "h1")
-        wait_until(lambda: move.state() == "serving", timeout=60)
+        move.force("admin", "m0", "h1")
     wait_until(move.is_fenced, timeout=60)
     with paused(move.rack.daemons["spare"]):
-        move.tell("admin", "m0", back=True)
-        wait_until(lambda: move.state() == "serving", timeout=60)
+        move.force("admin", "m0", back=True)
         claim = move.worker.claim(1, wait=True, timeout=60)
     wait_until(lambda: move.state(at="spare") not in (None, "serving"), timeout=60)
     assert claim.read(0, 1) == b"\0"
@@ -161,21 +165,21 @@ def test_an_old_file_on_a_new_manager_and_one_host_does_not_shut_the_replacement
         with dead(daemons["m1"]):
             shutil.rmtree(file.parent)
             move.tell("admin", "m0", "m1", "h1")
+        move.order("--force")
         rack.wait_live(1)
         claim = kept_claim(rack.connect("h1"))
-        wait_until(lambda: file.exists() and json.loads(file.read_text())["servers"][0]["rank"], timeout=60)
+        wait_until(file.exists, timeout=60)
         daemons["m0"].kill()
-    assert is_kept(move.claim)
     move.tell("admin", "m1", back=True)
     wait_until(lambda: "still runs at" in rack.tenure("health", check=False).stdout, timeout=60)
-    assert is_kept(claim) and is_kept(move.claim)
+    assert is_kept(claim) and move.state() != "serving"
 
 
 def test_a_managers_old_disk_spares_a_replacement_that_began_a_new_policy(move):
     move = move()
     rack, manager = move.rack, move.rack.daemons["m0"]
     rack.tenure("quota", "h0", "1GiB", "--timeout", "60s")
-    rack.power_off("d0")  # its next memory is admitted with a leap
+    rack.power_off("d0")  # its next memory is admitted with a higher counter floor
     rack.start("d0")
     rack.wait_live(0)
     state = rack.top / "m0" / "manager-0"
@@ -203,20 +207,17 @@ def test_a_copy_of_a_folder_is_no_rival_of_the_original(configure, tmp_path):
 
 
 def test_a_ban_reaches_a_former_server_that_still_serves_and_spares_the_other_hosts(move):
-    move = move()
+    move = move(devices=2)
     rack = move.rack
-    banned = kept_claim(rack.connect("h1"))
-    move.admit_the_spare_unused()
-    rack.tenure("ban", "h1", "--timeout", "60s")
-    wait_until(lambda: is_fenced(banned), timeout=60)
-    rack.tenure("unban", "h1", "--timeout", "60s")
-    wait_until(lambda: rack.status("d0")["hosts"][1]["state"] == "live", timeout=60)
+    move.tell("admin", "m0")
+    assert rack.tenure("ban", "h1", "--timeout", "2s", check=False).returncode == 1
+    wait_until(lambda: rack.status("d0")["hosts"][1]["state"] == "banned", timeout=60)
     assert move.claim.read(0, 4) == b"kept"
 
 
 def ban_on_the_spare(move):
     """Then the spare dies, and all but the manager are given the old address again."""
-    move.tell("admin", "m0", "h1")
+    move.force("admin", "m0", "h1")
     move.rack.wait_live(1)
     move.rack.tenure("ban", "h1", "--timeout", "60s")
     move.rack.daemons["spare"].kill()
@@ -231,7 +232,6 @@ def test_a_device_that_returns_to_its_first_memory_gets_a_ban_before_the_manager
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="to the first server this is a restart with no manager", raises=AssertionError)
 def test_a_device_that_returns_to_its_first_memory_keeps_a_ban_with_no_manager(move):
     move = move()
     with dead(move.rack.daemons["d0"]):
@@ -241,11 +241,47 @@ def test_a_device_that_returns_to_its_first_memory_keeps_a_ban_with_no_manager(m
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="to the old server, managers that have left it seem dead", raises=AssertionError)
 def test_an_old_server_that_no_manager_can_find_stops_serving(move):
     move = move()
     with dead(move.rack.daemons["m0"]):
         move.tell("admin", "m0", "h1")
         next((move.rack.top / "m0").rglob("servers.json")).unlink()
-    wait_until(lambda: move.state() == "serving", timeout=60)
+    assert not watch(lambda: move.state() == "serving", 5), "block numbers can have two holders"
+    assert "tenure device move" in move.rack.tenure("health", check=False).stdout
+    move.order("--from", move.old)
+    assert move.is_fenced()
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="to the old server, managers that have left it seem dead", raises=AssertionError)
+def test_an_old_server_that_was_forced_out_and_that_no_manager_can_find_stops_serving(move):
+    move = move()
+    with dead(move.rack.daemons["m0"]):
+        move.tell("admin", "m0", "h1")
+        next((move.rack.top / "m0").rglob("servers.json")).unlink()
+    move.order("--force")
     assert watch(move.is_fenced, 5), "block numbers can have two holders"
+
+
+@pytest.mark.parametrize(
+    ("how", "complaint"),
+    [
+        ([], "either"),
+        (["--force", "--from", "a:1"], "either"),
+        (["--from", "nowhere"], "nowhere"),
+        (["--force"], "start the device's new server"),
+    ],
+)
+def test_a_move_says_what_it_lacks(configure, how, complaint):
+    done = configure().tenure("device", "move", 0, *how, check=False)
+    assert done.returncode != 0 and complaint in done.stderr
+
+
+def test_up_needs_no_move_after_an_address_was_edited(configure):
+    cluster = configure().up()
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    cluster.tenure("down")
+    old, new = (each.config["device"][0]["address"] for each in (cluster, configure()))
+    file = cluster.dir / "cluster.toml"
+    file.write_text(file.read_text().replace(old, new))
+    assert [host["state"] for host in cluster.up().status()["hosts"]] == ["live", "banned"]

@@ -6,8 +6,8 @@ import signal
 import pytest
 
 import tenure
-from faults import paused
-from harness import BLOCK, TENURE, is_kept, kept_claim, wait_until, watch
+from faults import dead, paused
+from harness import BLOCK, TENURE, is_kept, kept_claim, run, wait_until, watch
 from releases import build, programs_of
 from supervised import end_supervisor
 
@@ -174,7 +174,7 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
     "release",
     ["c1818ccc", *(pytest.param(old, marks=pytest.mark.long) for old in ("ce9eb04", "6871616", "a4be0d3"))],
 )
-def test_what_a_release_stored_opens(configure, release):
+def test_what_a_release_stored_opens(configure, release, tmp_path):
     """Its cluster.toml, keys, memory, log and policy, with no daemon or worker of its own left running."""
     with programs_of(build(release)):
         cluster = configure(hosts=3, devices=2, transport="tcp").start()
@@ -199,19 +199,25 @@ def test_what_a_release_stored_opens(configure, release):
         wanted = ["banned", "draining" if draining else "serving"]
         return (status["silence_s"], status["hosts"][1]["quota"], states) == (3600, 32, wanted)
 
-    for device in cluster.devices:
-        start_upgraded(device)
+    # The devices' memory alone.
+    manager = cluster.managers[0]
+    manager.disk.rename(tmp_path / "disk")
+    for daemon in (*cluster.devices, manager):
+        start_upgraded(daemon)
     wait_until(has_the_policy)
     assert cluster.host(0)["blocks"] == 2 * len(WRITES)
     assert lacks(cluster.log("--head", 0), log) == []
     cluster.audit()
 
     # The manager's disk alone.
+    manager.kill()
+    manager.wipe_disk()
+    (tmp_path / "disk").rename(manager.disk)
     for device in cluster.devices:
         device.kill()
         device.wipe_memory()
         device.start()
-    start_upgraded(cluster.managers[0])
+    manager.start()
     wait_until(has_the_policy)
 
 
@@ -227,26 +233,53 @@ def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure)
 
 
 @pytest.mark.timeout(1800)
-def test_a_second_upgrade_spares_a_host_that_was_replaced_under_the_previous_release(configure):
-    previous = build()
-    with programs_of(previous):
+def test_an_upgrade_spares_a_replaced_host_and_so_does_an_attempt_to_go_back(configure):
+    with programs_of(build()):
         cluster = configure().start()
         device, old_program = cluster.devices[0], cluster.devices[0].argv[0]
-    cluster.tenure("silence", "--suspend", "1h")
-    device.stop()
-    start_upgraded(device)
-    cluster.agents[0].restart()  # so this release notes its key
-    assert is_kept(kept_claim(cluster.connect(0, timeout=60)))
-    device.stop()
-    device.argv[0] = old_program
-    device.start()
-    with programs_of(previous):
+        cluster.tenure("silence", "--suspend", "1h")
         cluster.tenure("host", "replace", 0)
     cluster.reboot(0)
     claim = kept_claim(cluster.connect(0, timeout=60))
+    for daemon in (cluster.managers[0], device):
+        daemon.stop()
+        start_upgraded(daemon)
+    assert is_kept(claim)
     device.stop()
-    start_upgraded(device)
+    assert "layout" in run(old_program, *device.argv[1:], check=False).stderr
+    device.start()
     assert not watch(lambda: not is_kept(claim), 2)
+
+
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("managers", [1, 2, 3])
+@pytest.mark.parametrize("order", ["managers devices agents", "devices managers agents"])
+def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, managers, order):
+    with programs_of(build()):
+        cluster = configure(hosts=3, devices=2, managers=managers).start()
+        cluster.tenure("ban", 1, "--timeout", "60s")
+        with dead(cluster.devices[1]):  # so that the counters leap
+            cluster.devices[1].wipe_memory()
+        cluster.wait_attached(0)
+        if managers > 1:
+            cluster.managers[-1].kill()  # so that its disk lacks a ban
+        cluster.tenure("ban", 2, "--timeout", "60s")
+        written = write_claims(cluster.spawn_worker(0))
+    for kind in order.split():
+        for daemon in getattr(cluster, kind):
+            daemon.kill()
+        for daemon in getattr(cluster, kind):
+            start_upgraded(daemon)
+        wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+        assert [host["state"] for host in cluster.status()["hosts"][1:]] == ["banned"] * 2
+    assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
+
+    cluster.tenure("unban", 1, "--timeout", "60s")
+    with dead(*cluster.devices):
+        for device in cluster.devices:
+            device.wipe_memory()
+    cluster.wait_attached(0, 1)
+    assert (cluster.host(2)["state"], cluster.host(2)["incarnations"]) == ("banned", [0, 0])
 
 
 @pytest.mark.timeout(1800)

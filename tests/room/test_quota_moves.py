@@ -120,9 +120,10 @@ def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
 
 
 @pytest.mark.release_only
-def test_under_managers_of_the_previous_release_a_cache_within_its_quota_renews(configure):
+def test_on_devices_of_the_previous_release_a_cache_within_its_quota_renews(configure):
     cluster = configure(hosts=1, size="6GiB", devices=3)
-    cluster.managers[0].argv[0] = build() / "bin" / "tenure"
+    for device in cluster.devices:
+        device.argv[0] = build() / "bin" / "tenure"
     worker = cluster.start().connect(0)
     cache = Evicting(worker, [worker.claim(512)])
     cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")

@@ -19,8 +19,7 @@ void Alibis::booted(Head head) {
   last_boots_[head] = scheduler_.now();
 }
 
-void Alibis::set_ban(DeviceId memory, Head head, bool banned) {
-  std::vector<Ban>& bans = bans_[{memory, head}];
+void Alibis::note(std::vector<Ban>& bans, bool banned) {
   const bool was_banned = !bans.empty() && bans.back().end == Time::max();
   if (banned && !was_banned) bans.push_back({scheduler_.now()});
   if (!banned && was_banned) bans.back().end = scheduler_.now();
@@ -70,9 +69,12 @@ void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached,
     if (each.head != agent.head || each.device.value_or(agent.device_index) != agent.device_index) continue;
     impaired += since_last_beat(each.begin, each.end);
   }
-  // A ban stops no beat, but a host that has rebooted cannot attach while it lasts.
+  // A ban stops no beat, and nor does a device that waits. But a host that has rebooted cannot attach.
   if (last_boots_[agent.head] > attached) {
-    for (const Ban& ban : bans_[{agent.device, agent.head}]) impaired += since_last_beat(ban.begin, ban.end);
+    for (auto* kind : {&bans_, &waits_}) {
+      for (const Ban& ban : (*kind)[{agent.device, agent.head}])
+        impaired += since_last_beat(ban.begin, ban.end);
+    }
   }
   if (impaired >= kExcuse) return;
   scheduler_.fail("promise 8: {} was fenced for silence, but was held up for only {} ms since its last beat",

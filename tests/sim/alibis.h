@@ -17,7 +17,9 @@ class Alibis {
   void accept_none() { strict_ = true; }
   void booted(Head head);
   // That memory has the head as banned, or as not.
-  void set_ban(DeviceId memory, Head head, bool banned);
+  void set_ban(DeviceId memory, Head head, bool banned) { note(bans_[{memory, head}], banned); }
+  // That memory keeps the head out while it waits for the managers, or no longer does.
+  void set_waiting(DeviceId memory, Head head, bool waits) { note(waits_[{memory, head}], waits); }
   // A command may fence any incarnation that begins by `until`. Managers finish its `orders` later, each
   // once.
   void ordered(Head head, FenceCause cause, Time until, unsigned orders);
@@ -54,10 +56,12 @@ class Alibis {
     return {who.device, who.head, who.incarnation, who.slot, who.epoch};
   }
 
+  void note(std::vector<Ban>& bans, bool banned);
+
   Scheduler& scheduler_;
   bool strict_ = false;
   std::vector<Impairment> impairments_;
-  std::map<std::pair<DeviceId, Head>, std::vector<Ban>> bans_;
+  std::map<std::pair<DeviceId, Head>, std::vector<Ban>> bans_, waits_;
   std::map<Head, Time> last_boots_;
   std::map<std::pair<Head, FenceCause>, Warrant> warrants_;
   std::map<std::tuple<DeviceId, Head, FenceCause>, unsigned> used_;

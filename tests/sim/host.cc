@@ -205,6 +205,12 @@ void Host::ring(DeviceIndex device) {
   }
 }
 
-void Host::report(const std::string& event) { world_.scheduler.trace("agent{} says: {}", raw(head), event); }
+void Host::report(const std::string& event) {
+  world_.scheduler.trace("agent{} says: {}", raw(head), event);
+  for (const Server& server : world_.servers) {
+    if (event.starts_with(fmt::format("device {}:", raw(server.index))))
+      world_.alibis.set_waiting(server.info().id, head, event.ends_with(explain(Status::kNotReady)));
+  }
+}
 
 }  // namespace tenure::sim

@@ -9,7 +9,7 @@ inline constexpr Duration kSettling = 10s;  // promises 4, 5 and 9
 
 struct Stage {
   Stage(Scheduler& on, unsigned heads)
-      : scheduler(on), chance(on.chance), world(on, heads), cast(world, chance.between(1, 2)) {}
+      : scheduler(on), chance(on.chance), world(on, heads), cast(world, chance.between(1, 3)) {}
 
   // Fails, in the name of that promise, if a block is neither free nor held.
   void census(unsigned promise);

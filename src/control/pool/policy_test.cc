@@ -92,28 +92,12 @@ TEST(Policy, AnEarlierFoundingOnlyFillsWhatALaterOneNeverSet) {
   EXPECT_GT(merged(young, old).heads.at(Head{0}).banned, old.heads.at(Head{0}).banned);
 }
 
-TEST(Policy, OneThatMissedALeapOverridesOnlyWhatWasMadeBeforeIt) {
-  Policy lost;
-  lost.heads[Head{0}] = {.banned = {9000, 8, 0}, .quota = {9000, 8, 11}};
-  Policy since;
-  since.heads[Head{0}].quota = {1, 8, 5};
-  since.leap(1, {});
-  since.heads[Head{0}].banned = since.successor({}, 8, 1);
-  for (const Policy& both : {merged(lost, since), merged(since, lost)}) {
-    EXPECT_EQ(std::tuple(both.bans(Head{0}), both.limit(Head{0})), std::tuple(true, 10));
-  }
-  // A device that has the lost setting must be able to take the later one.
-  EXPECT_GT(merged(since, lost).heads.at(Head{0}).banned, lost.heads.at(Head{0}).banned);
-}
-
 TEST(Policy, KeepsTheDrainsOfTheLastReleaseUntilEachIsChanged) {
   Policy policy = parse_policy(
       R"({"version": 1, "pool": {"draining": {"counter": 3, "author": 8, "value": 6}}, "heads": []})");
   policy.devices[2].duty = {1, 8, raw(Duty::kServing)};
   policy.founded = UINT64_MAX;
   policy.pool_name = 7;
-  policy.leap(1, DeviceTime(1h));
-  policy.leap(2, DeviceTime());
   EXPECT_EQ(std::tuple(policy.drains(0), policy.drains(1), policy.drains(2)), std::tuple(false, true, false));
   EXPECT_EQ(parse_policy(format_policy(policy)), policy);
 }
@@ -127,6 +111,13 @@ TEST(Policy, ReadsAndWritesTheSample) {
   EXPECT_EQ(FenceCause{policy.heads.at(Head{7}).fence.author()}, FenceCause::kKeyRevoked);
   EXPECT_EQ(format_policy(policy), sample);
   EXPECT_EQ(parse_policy("\xEF\xBB\xBF" + sample + "\r\n"), policy);
+}
+
+TEST(Policy, OpensTheFileOfVersion1WithEverySetting) {
+  Policy expected = parse_policy(read_file(TENURE_FORMATS "/policy.json"));
+  expected.managers = {};
+  expected.servers = {};
+  EXPECT_EQ(parse_policy(read_file(TENURE_FORMATS "/policy-1.json")), expected);
 }
 
 TEST(Policy, RefusesWhatNoCommandWouldSet) {
@@ -150,7 +141,7 @@ TEST(Policy, RefusesWhatItWouldMisread) {
   for (
       const char* text : {
           "",
-          R"({"version": 2, "pool": {}, "heads": []})",
+          R"({"version": 3, "pool": {}, "heads": []})",
           R"({"version": 1, "pool": {}})",
           R"({"version": 1, "pool": {}, "heads": [{"head": 1024}]})",
           R"({"version": 1, "pool": {"split": {"counter": 16777216, "author": 0, "value": 0}}, "heads": []})",

@@ -29,8 +29,7 @@ class ManagerTest : public testing::Test {
     pool.add(1024);
   }
   std::unique_ptr<Manager> start(FakeDisk& its) {
-    return std::make_unique<Manager>(pool, ManagerOptions{.managers = 2, .devices = pool.sites}, its,
-                                     its.policy);
+    return std::make_unique<Manager>(pool, ManagerOptions{.devices = pool.sites}, its, its.policy);
   }
   template <typename Change>
   control::ChangeOutcome command(Change change) {
@@ -107,8 +106,9 @@ TEST_F(ManagerTest, SweepsWhatItMissedAsSoonAsABrokenLinkIsBack) {
 TEST_F(ManagerTest, AChangeIsNotCompleteUntilADiskHasIt) {
   const auto manager = start(disk);
   disk.full = true;
-  const control::ChangeOutcome outcome = set_quota(10);
+  const control::ChangeOutcome outcome = command([](control::Operator& op) { return op.ban(kHead); });
   EXPECT_TRUE(outcome.recorded && outcome.unreached.empty() && !outcome.complete());
+  EXPECT_FALSE(set_quota(10).complete());
   disk.full = false;
   EXPECT_TRUE(set_quota(10).complete());
   EXPECT_EQ(disk.policy.heads[kHead].limit(), 10);
@@ -161,7 +161,7 @@ TEST_F(ManagerTest, AQuotaMovesOnlyAsFarAsAClaimThatFitsNeedsAndToWhereTheHostIs
   ASSERT_TRUE(set_quota(90).complete());
   manager.reset();
   const auto shares_for = [this](const control::QuotaWants& wants) {
-    control::Replicas replicas(pool, {}, Head{1}, 2);
+    control::Replicas replicas(pool, {}, Head{1});
     replicas.extend(pool.sites);
     control::Policy policy;
     const std::vector<control::Replica> copies = pool.run(replicas.settle(policy));
@@ -212,7 +212,7 @@ TEST_F(ManagerTest, ARoundForAnOlderQuotaOpensNothingWhereverItWasOvertaken) {
   hold(0, 90);
   for (Duration lead{}; lead < 20 * pool.kRoundTrip; lead += pool.kRoundTrip / 2) {
     ASSERT_TRUE(set_quota(1000).complete());
-    control::Replicas late(pool, {}, Head{1}, 2);
+    control::Replicas late(pool, {}, Head{1});
     late.extend(pool.sites);
     control::Policy old;
     const std::vector<control::Replica> copies = pool.run(late.settle(old));
@@ -239,9 +239,10 @@ TEST_F(ManagerTest, WithADeviceAwayAQuotaCanBeLoweredOrLiftedButNotRaised) {
 
 TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) {
   FakeDisk stopped;
-  pool.down[1] = true;
   {
     const auto manager = start(stopped);
+    pool.pass(1s);
+    pool.down[1] = true;
     for (const BlockCount blocks : {700, 800, 900}) ASSERT_FALSE(set_quota(blocks).complete());
   }
   ASSERT_EQ(stopped.policy.heads[kHead].limit(), 900);

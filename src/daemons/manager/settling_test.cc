@@ -253,11 +253,6 @@ class RestoredDevice : public testing::Test {
     const ManagerOptions options{.index = index, .managers = 2, .devices = pool.sites};
     return std::make_unique<Manager>(pool, options, disks.at(index), disks.at(index).policy);
   }
-  // As an agent does whose latest mark is no newer than the copy.
-  void vouch() {
-    const Address doubt = rig.layout.header.start + offsetof(ControlHeader, in_doubt_until);
-    ASSERT_EQ(rig.manager.send_store(doubt, bytes_of(DeviceTime())).status(), Status::kOk);
-  }
   bool is_banned() { return pool.run(op.status()).policy.bans(kHead); }
 
   control::TestPool pool;
@@ -279,18 +274,7 @@ TEST_F(RestoredDevice, CompletesNoChangeUntilEveryManagerHasBroughtItsDisk) {
   EXPECT_TRUE(is_banned());
 }
 
-TEST_F(RestoredDevice, LosesNoChangeThoughAgentsVouchForItWrongly) {
-  vouch();
-  const auto first = start(0);
-  ASSERT_TRUE(pool.run(op.set_silence(5s)).complete() && pool.run(op.ban(kHead)).complete());
-  EXPECT_EQ(pool.run(op.status()).policy.pool.counter_floor.counter(), 256);
-  const auto second = start(1);
-  pool.pass(3s);
-  EXPECT_TRUE(is_banned());
-}
-
 TEST_F(RestoredDevice, CostsNoCountersOnceEveryManagerHasBroughtItsDisk) {
-  vouch();
   const auto first = start(0);
   const auto second = start(1);
   pool.pass(3s);
@@ -299,9 +283,9 @@ TEST_F(RestoredDevice, CostsNoCountersOnceEveryManagerHasBroughtItsDisk) {
 }
 
 TEST_F(RestoredDevice, LosesNoChangeToTheManagerThatSavesIt) {
-  vouch();
   Task<control::ChangeOutcome> ban = op.ban(kHead);
   pool.pass(100ms);
+  const auto first = start(0);
   const auto second = start(1);
   EXPECT_TRUE(pool.run(std::move(ban)).complete());
   pool.pass(3s);

@@ -137,21 +137,6 @@ TEST_F(Copies, AfterARestartWorkersWaitForAnAgentsMarkOrASecond) {
   EXPECT_EQ(dial(worker_), Status::kOk);
 }
 
-TEST_F(Copies, AfterARestartACommandMayLookButItsChangesWaitForAnAgentsMark) {
-  dial(agent_);
-  agent_.beat(rig_, later());
-  rig_.open(later());
-  Party looking{{.head = kOperator, .role = Role::kManager}, {}};
-  Party changing = looking;
-  changing.identity.device = agent_.identity.device;
-  EXPECT_EQ(dial(looking), Status::kOk);
-  EXPECT_EQ(dial(changing), Status::kBroken);
-  EXPECT_GT(rig_.header().in_doubt_until, now_);
-  ASSERT_EQ(dial(agent_), Status::kOk);
-  EXPECT_LT(rig_.header().in_doubt_until, now_);
-  EXPECT_EQ(dial(changing), Status::kOk);
-}
-
 TEST_F(Copies, MemoryFromBeforeTheFirstBeatIsInDoubtTooButHoldsUpNoWorker) {
   EXPECT_LT(rig_.header().in_doubt_until, now_);
   rig_.open(later());

@@ -31,13 +31,14 @@ TEST(Grace, IsLengthenedByAWorkerAndShortenedOnlyByTheAgent) {
 }
 
 TEST(Grace, GoesToHostsThatHaveNotFollowedAMoveWhenAManagerHas) {
-  Rig rig({.address = 1});
+  Rig rig({.server = ServerName{1}});
+  rig.answer_start();
   rig.attach(0);
   const Identity follower = rig.attach(1).identity();
   rig.open(kStart + 1s);
   EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
 
-  rig.options.address = 2;
+  rig.options.server = ServerName{2};
   rig.device.reset();
   rig.device.emplace(rig.options, kStart + 2s);
   Client agent = rig.connect(follower);

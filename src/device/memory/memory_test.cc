@@ -118,7 +118,7 @@ TEST_F(MemoryTest, TruncatedMemoryIsANewEmptyDevice) {
 
 TEST_F(MemoryTest, UnknownLayoutIsRefusedUntouched) {
   patch(offsetof(Format, version), bytes_of(kMemoryVersion + 1));
-  EXPECT_THAT(refusal(), HasSubstr("is not device memory in layout 1 to 3"));
+  EXPECT_THAT(refusal(), HasSubstr("is not device memory in layout 1 to 4"));
 }
 
 TEST_F(MemoryTest, SomeOtherFileIsRefusedUntouched) {
@@ -171,7 +171,7 @@ TEST(Memory, SmallestAndRackSizedDevicesWorkToTheirLastByte) {
 }
 
 class Sample : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Layout, Sample, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Layout, Sample, testing::Values(1, 2, 3, 4));
 
 TEST_P(Sample, Opens) {
   Rig rig({.blocks = 4});

@@ -72,7 +72,7 @@ TEST_F(UpgradeTest, Layout2SurvivesAKillAfterItsFileHasGrown) {
     open();
     EXPECT_EQ(device->info().id, DeviceId{0x1d});
   }
-  EXPECT_EQ(read_as<Format>(Image(options.memory).pieces.at(0)).version, 3);
+  EXPECT_EQ(read_as<Format>(Image(options.memory).pieces.at(0)).version, 4);
 }
 
 // The upgrade is stepped an instruction at a time. Whenever the superblock, a root or the file's allocation
