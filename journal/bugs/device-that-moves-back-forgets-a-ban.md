@@ -15,3 +15,4 @@
   since a restart costs no claim and claims need no manager. So it is in the second. The ban could only have waited for the first machine, and then no pool could ban once a machine had died.
   The runbook has the step that avoids it, `tenure down` on that machine.
 - **Tests.** `tests/policy/test_two_servers.py`: `a_ban_reaches_a_former_server`, which also shows that the other host keeps its claim, and `gets_a_ban_before`. `keeps_a_ban_with_no_manager` is expected to fail.
+- **Closed since,** by [a quorum of managers](../quorum.md). The proof assumed that a device which starts needs no manager. Now it waits for them in both runs, and that test passes.

@@ -12,3 +12,4 @@
 - **What is left.** The same, if a host that does not know of the removal beats on the removed device. That case of the test is expected to fail.
 - **Why no fix keeps the other promises.** Take two devices and two managers, and cut device 1 and manager 1 off from the rest. In one run nothing else happens. In the other, device 1 is removed and a host is banned. In both, manager 0 then dies, and device 0
   comes back empty with its old file. Device 1, manager 1, the new memory and a host with the old file cannot tell the runs apart. So either the new memory waits for manager 0 in both, though a device that serves is promised to suffice, or the ban waits for manager 1, though one manager's disk is.
+- **Closed since,** by [a quorum of managers](../quorum.md), which gives up both promises of that proof. No device vouches for another any more. Every case of `never_restarted` passes, and `IsAdmittedOnTheWordOfTheManagersAndOfNoOtherDevice` has replaced the unit tests above.

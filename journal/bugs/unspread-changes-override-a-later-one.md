@@ -15,3 +15,4 @@
 - **Cost.** 32 words of the header, and one more leap when a lost past returns.
 - **What is left.** The lost leap may seem the later, if its device's clock was ahead. The devices' leap may have no time, if 0.3.0 made it, or have dropped off the list. The floors then decide, as in the first two cases.
 - **Tests.** `Policy.OneThatMissedALeapOverridesOnlyWhatWasMadeBeforeIt`, `NewMemory.KeepsWhatWasDecidedSinceAgainstADiskThatLeaptApart`, `PartedPasts`; `300_earlier_changes` in `test_lost_policy.py`, whose case with a clock that was ahead is expected to fail.
+- **Closed since,** by [a quorum of managers](../quorum.md). A counter is on most disks before any setting has it, so no disk can be ahead, and leaps are gone with their tests. In their place are `Quorum.AChangeThatReachedOneDiskUndoesNoLaterOne`, `Quorum.NoFaultsUndoACompleteChange` and `outranks_earlier_changes` in `test_lost_policy.py`.
