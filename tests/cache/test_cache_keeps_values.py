@@ -383,6 +383,17 @@ def test_the_first_sets_of_a_cache_that_joins_a_full_pool_wait_for_room(configur
     assert all(late.set(str(key), value) and first.set(str(key), value) for key in range(20))
 
 
+def test_an_idle_cache_that_has_all_the_memory_yields_to_another_host(configure, open_cache):
+    cluster = configure()
+    cluster.set_config("device", 0, memory_budget=32 * BLOCK)
+    idle, late = open_cache(cluster.start(), 0), open_cache(cluster, 1)
+    assert all(idle.set(str(key), bytes(BLOCK)) for key in range(32))
+    live = cluster.connect(1).claim(1, wait=True, timeout=30)
+    live.write(0, bytes(BLOCK))
+    wait_until(lambda: late.set("late", bytes(BLOCK)))
+    assert idle.stats().values >= 16
+
+
 def test_a_cache_grows_on_the_device_that_has_memory_left(configure, open_cache):
     cluster = configure(devices=2)
     for device in (0, 1):

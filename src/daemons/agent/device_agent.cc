@@ -88,6 +88,7 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
     }
     return ticket;
   }
+  ticket.unbacked = keeper_->unbacked();
   const std::optional<Epoch> epoch = keeper_->slots().epoch_of(slot, use);
   if (!epoch) {
     ticket.obstacle = keeper_->slots().obstacle();

@@ -60,7 +60,8 @@ class DeviceSite {
   }
 
   void add_memory(Metrics& metrics, const control::Heads& heads) const {
-    metrics.gauge({"device_size_blocks", "The device's blocks."}, labels(), config_.blocks);
+    metrics.gauge({"device_size_blocks", "The device's free and held blocks."}, labels(),
+                  heads.total(config_.blocks));
     metrics.gauge({"device_free_blocks", "The device's free blocks."}, labels(), heads.header.free);
     metrics.counter({"device_rejections_total", "Requests and CASes that the guard refused."}, labels(),
                     heads.header.rejections);

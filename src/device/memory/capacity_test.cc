@@ -37,7 +37,7 @@ class CapacityTest : public testing::Test, protected Rig {
 TEST_F(CapacityTest, OnlyTheFirstBlocksAreClaimedOrOffered) {
   EXPECT_EQ(header().free, 8);
   EXPECT_EQ(alice.batch(passing(alice.holder(), 0, 10)).misses().size(), 2);
-  EXPECT_NE(pass(manager, alice.offeree(), 8), Status::kOk);
+  EXPECT_EQ(pass(manager, alice.offeree(), 8), Status::kMismatch);
   EXPECT_EQ(header().free, 0);
   EXPECT_EQ(fill(0, 8), Status::kOk);
 }
