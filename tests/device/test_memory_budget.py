@@ -58,14 +58,18 @@ class Writing(Evicting):
 def test_a_device_grants_only_the_first_blocks_and_follows_its_budget(configure):
     cluster = with_budget(configure, 4096, 33).start()
     worker = cluster.connect(0)
+    assert worker.pool_blocks == 33
     claim = worker.claim(33, contiguous=True)
     claim.write(0, bytes(claim.size))
     with pytest.raises(tenure.Refused):
         worker.claim(1)
+    with pytest.raises(tenure.Refused):
+        worker.claim(34, wait=True, timeout=3600)
     assert (cluster.status()["total"], cluster.status()["free"]) == (33, 0)
     file = cluster.dir / "cluster.toml"
     file.write_text(file.read_text().replace(str(33 * BLOCK), str(600 * BLOCK)))
-    assert worker.claim(567, contiguous=True, wait=True, timeout=30).size == 567 * BLOCK
+    wait_until(lambda: worker.pool_blocks == 600)
+    assert worker.claim(567, contiguous=True).size == 567 * BLOCK
 
 
 @pytest.mark.parametrize("written", [0, 20])
@@ -132,6 +136,63 @@ def test_devices_on_one_file_system_divide_its_room(configure, tmp_path, second,
             claim.write(0, bytes(BLOCK))
         assert len(claims) > least
         assert [device.stop() for device in cluster.devices] == [0, 0]
+
+
+@pytest.mark.parametrize("machine", ["127.0.0.1", "127.0.0.2"])
+def test_a_device_leaves_a_neighbour_the_memory_that_it_has_granted(configure, tmp_path, machine):
+    cluster = configure(devices=2).overcommit(False)
+    file, listens = cluster.dir / "cluster.toml", cluster.config["device"][1]["address"]
+    file.write_text(file.read_text().replace(listens, listens.replace("127.0.0.1", machine)))
+    cluster.set_config("device", 1, memory_budget="2MiB")
+    with small_disk(tmp_path / "memory", "600m") as disk:
+        for index in (0, 1):
+            cluster.set_config("device", index, threads=2, memory=str(disk / str(index)))
+        worker = cluster.start().connect(0)
+        claims = claim_all(worker, most=300)
+        before = device_of(cluster)["capacity"]
+        file.write_text(file.read_text().replace('"2MiB"', '"2GiB"'))
+        cluster.devices[1].kill()
+        cluster.devices[1].start()
+        cluster.wait_attached()
+        wait_until(lambda: device_of(cluster)["capacity"] < before * 2 // 3)
+        claims += claim_all(cluster.connect(1), most=300)
+        for claim in reversed(claims):
+            claim.write(0, bytes(BLOCK))
+        for claim in claims:
+            claim.release()
+        wait_until(lambda: cluster.status()["devices"][1]["capacity"] > before // 2)
+        assert [device.stop() for device in cluster.devices] == [0, 0]
+
+
+def over_a_halved_budget(configure, written, devices=1):
+    """A cache that has all 128 blocks of each device, with those past the new capacity as its oldest."""
+    cluster = with_budget(configure, 4096, 128, devices).start()
+    worker = cluster.connect(0)
+    cache = Writing(worker.claim, pause=0)
+    cache.extend(sorted(claim_all(worker, most=128 * devices), key=lambda claim: -(claim.blocks[0] % 4096)))
+    for claim in cache:
+        claim.write(0, bytes(written))
+    file = cluster.dir / "cluster.toml"
+    file.write_text(file.read_text().replace(str(128 * BLOCK), str(64 * BLOCK)))
+    wait_until(lambda: worker.pool_blocks == 64 * devices)
+    return worker, cache
+
+
+@pytest.mark.parametrize("written", [1, BLOCK])
+@pytest.mark.parametrize("takes", [False, True])
+def test_a_claim_evicts_on_through_victims_past_the_capacity(configure, written, takes):
+    worker, cache = over_a_halved_budget(configure, written)
+    if takes:
+        cache.get = worker.reserve().take
+    assert all(cache.store(written) for _ in range(200))
+    assert len(cache) >= 48
+
+
+def test_nothing_is_evicted_for_a_claim_that_no_capacity_could_hold(configure):
+    worker, cache = over_a_halved_budget(configure, 1, devices=2)
+    with pytest.raises(tenure.Refused):
+        worker.claim(65, evict=cache.oldest)
+    assert len(cache) >= 128
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "core/base/cgroup.h"
 #include "device/memory/piece.h"
@@ -30,11 +31,16 @@ uint64_t most_file_bytes(BlockCount blocks, uint64_t budget) {
   return data + slack_in(2 * data) + blocks * kMetadataPerBlock + kMostOtherMetadata;
 }
 
-uint64_t fair_part(uint64_t total, std::vector<uint64_t> others_want) {
-  std::ranges::sort(others_want);
-  for (size_t left = others_want.size() + 1; const uint64_t want : others_want)
-    total -= std::min(want, total / left--);
-  return total;
+uint64_t least_room_for(uint64_t granted) { return granted + slack_in(granted) / 2; }
+
+uint64_t fair_part(uint64_t total, const std::vector<Sharer>& others) {
+  uint64_t part = 0;
+  for (uint64_t step = std::bit_floor(total); step > 0; step /= 2) {
+    uint64_t sum = part + step;
+    for (const Sharer& other : others) sum += std::max(other.keeps, std::min(other.wants, part + step));
+    if (sum <= total) part += step;
+  }
+  return part;
 }
 
 uint64_t SteadyRoom::follow(uint64_t room) {

@@ -15,8 +15,16 @@ uint64_t default_budget(BlockCount blocks, unsigned devices, const std::filesyst
 // No less than the file of such a device takes once it is full.
 uint64_t most_file_bytes(BlockCount blocks, uint64_t budget);
 
-// An equal part of `total`, and of what those others leave that want less than theirs.
-uint64_t fair_part(uint64_t total, std::vector<uint64_t> others_want);
+// What that much needs with its slack. No more than the room on which a device grants it.
+uint64_t least_room_for(uint64_t granted);
+
+struct Sharer {
+  uint64_t wants = 0;
+  uint64_t keeps = 0;  // whatever its part
+};
+
+// An equal part of `total`, and of what those others leave that want less than theirs or keep more.
+uint64_t fair_part(uint64_t total, const std::vector<Sharer>& others);
 
 // Other programs' use wavers. This keeps some slack for it, so that it neither fails a granted block's write
 // nor moves the capacity.

@@ -81,9 +81,15 @@ TEST_F(MemoryLeft, CountsAGroupsChildrenUnderCgroupVersion1) {
 
 TEST(FairPart, IsEqualButForWhatOthersDoNotWant) {
   EXPECT_EQ(fair_part(90, {}), 90);
-  EXPECT_EQ(fair_part(90, {100, 30}), 30);
-  EXPECT_EQ(fair_part(90, {100, 10}), 40);
-  EXPECT_EQ(fair_part(90, {35, 10}), 45);
+  EXPECT_EQ(fair_part(90, {{100}, {30}}), 30);
+  EXPECT_EQ(fair_part(90, {{100}, {10}}), 40);
+  EXPECT_EQ(fair_part(90, {{35}, {10}}), 45);
+}
+
+TEST(FairPart, LeavesOthersWhatTheyKeep) {
+  EXPECT_EQ(fair_part(90, {{100, 30}, {100, 20}}), 30);
+  EXPECT_EQ(fair_part(90, {{10, 60}, {100}}), 15);
+  EXPECT_EQ(fair_part(90, {{100, 95}, {100}}), 0);
 }
 
 TEST(SteadyRoom, IgnoresSmallChangesAndAlwaysLeavesSlack) {

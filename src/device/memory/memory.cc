@@ -115,6 +115,24 @@ KeptClock kept_clock(const std::filesystem::path& memory) {
   return found ? KeptClock{found->clock_origin, found->floor} : KeptClock{};
 }
 
+Backing kept_promise(const std::filesystem::path& memory) {
+  const std::optional<Superblock> found = kept_superblock(memory);
+  if (!found || found->info.blocks == 0 || found->info.blocks > kMaxPoolBlocks) return {};
+  const Layout layout(found->info.blocks);
+  struct {
+    Backing backing;
+    Capacity capacity;
+  } shown{};
+  const Fd file(open(memory.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto offset =
+      static_cast<off_t>(FilePlan(layout).control + raw(layout.backing.start) - raw(layout.header.start));
+  if (pread(file.get(), &shown, sizeof shown, offset) != sizeof shown) return {};
+  uint64_t& budget = shown.backing.budget;
+  budget = std::min(budget, layout.blocks * kBlockBytes);
+  if (budget < shown.capacity.of(layout.blocks) * kBlockBytes) budget = 0;
+  return shown.backing;
+}
+
 DeviceId kept_id(const std::filesystem::path& memory) {
   const std::optional<Superblock> found = kept_superblock(memory);
   return found ? found->info.id : DeviceId{};

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include "core/base/cgroup.h"
-#include "core/config/deployment.h"
 #include "device/server/configure.h"
 
 namespace tenure::server {
@@ -18,31 +17,68 @@ struct stat status_of(const std::filesystem::path& path) {
 
 uint64_t bytes_in(const struct stat& file) { return file.st_blocks * S_BLKSIZE; }
 
+uint64_t metadata_in(const std::filesystem::path& file, const Backing& backing) {
+  return beyond(bytes_in(status_of(file)), backing.resident);
+}
+
+// What neighbours keep stops a device from growing past what it `has`, but never shrinks it. Or else, when
+// the total falls, each would give way for the whole fall.
+uint64_t part_of(uint64_t total, std::vector<device::Sharer> others, uint64_t has) {
+  const uint64_t left = device::fair_part(total, others);
+  for (device::Sharer& other : others) other.keeps = 0;
+  return std::min(std::max(left, has), device::fair_part(total, others));
+}
+
 }  // namespace
+
+void BudgetWatch::prepare(PoolOptions& options) {
+  options.before_serving = [this](Pool& pool) { tend(pool); };
+  if (options.device.overcommit) return;
+  options.device.memory_budget = std::clamp<uint64_t>(device::kept_promise(options.device.memory).budget, 1,
+                                                      options.device.memory_budget);
+}
+
+// Default budgets are parts of one machine's RAM.
+uint64_t BudgetWatch::budget(const Pool& pool) const {
+  const uint64_t own = memory_budget_for(config_, index_);
+  if (config_.devices[index_].memory_budget != 0) return own;
+  uint64_t total = own;
+  std::vector<device::Sharer> others;
+  for (const unsigned index : neighbours_of(config_, index_)) {
+    const cluster::DeviceConfig& other = config_.devices[index];
+    if (other.memory_budget != 0) continue;
+    others.push_back({memory_budget_for(config_, index), device::kept_promise(other.memory).budget});
+    total += others.back().wants;
+  }
+  return std::min(own, part_of(total, std::move(others), pool.backing().budget));
+}
 
 // With what the file has already.
 uint64_t BudgetWatch::room_for_file(const Pool& pool) const {
   const struct stat own = status_of(pool.memory_file());
   uint64_t shared = bytes_in(own);
-  std::vector<uint64_t> wants;
-  for (const unsigned index : cluster::devices_beside(config_, index_)) {
+  const auto needs = [](const std::filesystem::path& file, const Backing& backing) {
+    return metadata_in(file, backing) + device::least_room_for(backing.budget);
+  };
+  std::vector<device::Sharer> others;
+  for (const unsigned index : neighbours_of(config_, index_)) {
     const cluster::DeviceConfig& other = config_.devices[index];
     if (status_of(other.memory.parent_path()).st_dev != own.st_dev) continue;
     shared += bytes_in(status_of(other.memory));
-    wants.push_back(device::most_file_bytes(other.blocks, memory_budget_for(config_, index)));
+    others.push_back({device::most_file_bytes(other.blocks, memory_budget_for(config_, index)),
+                      needs(other.memory, device::kept_promise(other.memory))});
   }
-  const uint64_t part = device::fair_part(shared + pool.room_in_file_system(), std::move(wants));
+  const uint64_t part = part_of(shared + pool.room_in_file_system(), std::move(others),
+                                needs(pool.memory_file(), pool.backing()));
   if (!counts_against_limits(pool.memory_file())) return part;
   return std::min(part, bytes_in(own) + memory_left(MemoryLimit::kAny, bytes_in(own)));
 }
 
 void BudgetWatch::tend(Pool& pool) {
-  const uint64_t budget = memory_budget_for(config_, index_);
-  if (overcommits(config_, index_)) return pool.set_memory_budget(budget, true);
-  const uint64_t resident = pool.backing().resident;
-  const uint64_t metadata = beyond(bytes_in(status_of(pool.memory_file())), resident);
+  if (overcommits(config_, index_)) return pool.set_memory_budget(memory_budget_for(config_, index_), true);
+  const uint64_t metadata = metadata_in(pool.memory_file(), pool.backing());
   const uint64_t room = room_.follow(beyond(room_for_file(pool), metadata));
-  pool.set_memory_budget(std::clamp<uint64_t>(room, 1, budget), false);  // 0 would be no limit
+  pool.set_memory_budget(std::max<uint64_t>(std::min(room, budget(pool)), 1), false);  // 0 would be no limit
 }
 
 }  // namespace tenure::server

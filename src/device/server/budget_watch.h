@@ -11,11 +11,14 @@ class BudgetWatch {
  public:
   BudgetWatch(cluster::Config config, unsigned index) : index_(index), config_(std::move(config)) {}
 
+  // Until the first look, the device promises no more than it did before, since its neighbours go by that.
+  void prepare(PoolOptions& options);
   void configure(const cluster::Config& config) { config_ = config; }
   // Call it often: a cgroup's limits and a file system's room change without notice.
   void tend(Pool& pool);
 
  private:
+  uint64_t budget(const Pool& pool) const;
   uint64_t room_for_file(const Pool& pool) const;
 
   const unsigned index_;
