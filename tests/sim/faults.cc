@@ -150,6 +150,11 @@ std::vector<Faults::Blow> Faults::pool_blows() {
       {"fault: manager's disk unwritable",
        [this] { chance_.pick(cast_.managers).fail_saves_until(outage_end()); }},
       {"fault: device added", [this] { add_device(); }},
+      {"fault: device's budget changed",
+       [this] {
+         Server& server = any_server();
+         world_.set_capacity(server, chance_.between(1, server.site.blocks));
+       }},
       {"fault: device drained or undrained",
        [this] {
          Server& server = any_server();

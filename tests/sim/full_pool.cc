@@ -130,7 +130,7 @@ class FullPool {
   // A large claim that fits its share and some device is granted, however the blocks lie.
   void wait_for_room(User& first, User& late) {
     BlockCount largest = 0;
-    for (const Server* server : world_.in_pool()) largest = std::max(largest, server->site.blocks);
+    for (const Server* server : world_.in_pool()) largest = std::max(largest, server->witness.capacity);
     const BlockCount most = std::min(largest, world_.blocks / 2) * 3 / 4;
     fill(first, some_size(), world_.now() + 1s + kLongestWait);
     run_until(world_.now() + 1s);

@@ -43,6 +43,11 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
         beat(caller, read_as<uint64_t>(request.subspan(sizeof(Range))));
       }
       note_body(who, request);
+      if (const auto range = read_as<Range>(request);
+          range.address < layout_.header.start && range.length > 0) {
+        for (const Address edge : {range.address, range.address + (range.length - 1)})
+          table_[raw(block_at(edge))].written = true;
+      }
       return access(caller, read_as<Range>(request));
     case Op::kCas:
       return cases(caller, request, reply.payload);
@@ -156,6 +161,11 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after,
     scheduler_.fail("promise 1: {} renewed block {}, which is {}", describe(who), raw(block),
                     describe(before));
   }
+  if (raw(block) >= capacity) {
+    scheduler_.count("changes to blocks past the capacity");
+    if (before.is_free() || (after.owner() == before.owner() && !chained))
+      scheduler_.fail("capacity: {} was granted block {}, which no memory backs", describe(who), raw(block));
+  }
   if (after.generation() < before.generation()) scheduler_.count("generations that wrapped");
   if (after.is_free() && who.role != Role::kWorker) scheduler_.count("blocks swept or withdrawn");
   Tenancy* loser = tenancy_named(before.owner());
@@ -167,9 +177,13 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after,
   if (cell.promised && before.owner().state() == BlockState::kOwned && !after.is_free()) {
     scheduler_.count("blocks that were put back on offer");
   }
-  cell = {
-      after,           ++changes_, cell.serial, std::nullopt, after.is_free() ? std::nullopt : cell.promised,
-      scheduler_.now()};
+  cell = {after,
+          ++changes_,
+          cell.serial,
+          std::nullopt,
+          after.is_free() ? std::nullopt : cell.promised,
+          scheduler_.now(),
+          cell.written && !after.is_free()};
   // A renewal in a chain blanks a block on its way back on offer. A drain allows it, so it backs no claim.
   const bool blanks = chained && after.owner() == before.owner();
   if (blanks) {
@@ -355,14 +369,20 @@ uint64_t Witness::value_at(Address address) const {
   return values_.contains(address) ? values_.at(address) : 0;
 }
 
+// A block past the capacity may take a free one's place, if it has been written.
 BlockCount Witness::room(bool contiguous, Time since) const {
-  BlockCount most = 0;
+  BlockCount longest = 0;
   BlockCount free = 0;
-  for (const Cell& cell : table_) {
-    free = cell.word.is_free() && cell.changed < since ? free + 1 : contiguous ? 0 : free;
-    most = std::max(most, free);
+  for (BlockCount run = 0; const Cell& cell : std::span(table_).first(capacity)) {
+    run = cell.word.is_free() && cell.changed < since ? run + 1 : 0;
+    free += run > 0 ? 1 : 0;
+    longest = std::max(longest, run);
   }
-  return most;
+  const Time counted = std::min(since, scheduler_.now()) - kRecount;
+  for (const Cell& cell : std::span(table_).subspan(capacity)) {
+    if (free > 0 && (cell.written || (cell.serial != 0 && cell.changed >= counted))) --free;
+  }
+  return contiguous ? std::min(longest, free) : free;
 }
 
 bool Witness::any_offered() const {

@@ -31,6 +31,8 @@ enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kPledged, kRenewal,
 
 class Witness {
  public:
+  static constexpr Duration kRecount = 20ms;  // by then a device has counted the blocks past its capacity
+
   Witness(Scheduler& scheduler, Alibis& alibis, BlockCount blocks)
       : scheduler_(scheduler), alibis_(alibis), layout_(blocks) {}
 
@@ -79,6 +81,7 @@ class Witness {
 
   // A live incarnation began, or a block became its own.
   std::function<void(Head, Gain)> on_gain;
+  BlockCount capacity = 0;
   bool removed = false;  // from the pool
 
  private:
@@ -93,6 +96,7 @@ class Witness {
     std::optional<Identity> holder;  // acknowledged, and not let go
     std::optional<Promise> promised;
     Time changed{};
+    bool written = false;
   };
   struct Tenancy {
     Incarnation incarnation{};

@@ -33,19 +33,27 @@ World::World(Scheduler& on, unsigned head_count)
 void World::add_device() {
   const auto index = static_cast<DeviceIndex>(sites.size());
   const PoolBlock first = sites.empty() ? 0 : sites.back().first_block + sites.back().blocks;
-  sites.push_back({{std::to_string(raw(index))}, first, device_size(chance, caching)});
-  blocks += sites.back().blocks;
-  Server& server = servers.emplace_back(scheduler, alibis, root, index, sites.back());
+  const BlockCount capacity = device_size(chance, caching);
+  const BlockCount unbacked = chance.one_in(4) ? chance.spread(1, uint64_t{2} * kSegmentBlocks) : 0;
+  sites.push_back({{std::to_string(raw(index))}, first, capacity + unbacked});
+  blocks += capacity;
+  Server& server = servers.emplace_back(scheduler, alibis, root, index, sites.back(), capacity);
   server.witness.on_gain = [this, index](Head head, Gain gain) { on_gain(index, head, gain); };
   network.add(server);
-  scheduler.trace("d{} has {} blocks", raw(index), server.site.blocks);
+  scheduler.trace("d{} has {} blocks, and backs {}", raw(index), server.site.blocks, capacity);
   server.start();
+}
+
+void World::set_capacity(Server& server, BlockCount capacity) {
+  scheduler.trace("d{} now backs {} blocks", raw(server.index), capacity);
+  blocks = blocks - server.witness.capacity + capacity;
+  server.set_capacity(capacity);
 }
 
 void World::remove(Server& server) {
   scheduler.trace("d{} is removed", raw(server.index));
   sites[raw(server.index)].removed = server.witness.removed = true;
-  blocks -= server.site.blocks;
+  blocks -= server.witness.capacity;
   devices_changed = true;
   for (Head head{}; raw(head) < heads; head = head + 1) alibis.impair(head, server.index, Time::max());
   scheduler.at(end_of(outage()), [this, &server] {

@@ -59,6 +59,7 @@ class World {
   // Returns its tag.
   std::string post(Parcel parcel);
   void add_device();
+  void set_capacity(Server& server, BlockCount capacity);
   // From now on its claims may be lost, and nothing is promised of it but that no block has two holders.
   void remove(Server& server);
   // Kills the device's server, and starts it again at `end`.
@@ -78,7 +79,7 @@ class World {
   Network network;
   std::deque<Server> servers;
   std::vector<control::Site> sites;
-  BlockCount blocks = 0;
+  BlockCount blocks = 0;         // that memory backs
   bool devices_changed = false;  // one was wiped, added or removed, so not all may have had each order
   const unsigned heads;
   const bool trading;  // whether there are hand-overs and extents
