@@ -307,7 +307,7 @@ def test_a_manager_with_a_wrong_address_for_one_device_is_named(start_rack, conf
 
 
 def test_an_added_device_does_not_raise_its_machines_memory_budget(configure):
-    cluster = configure(hosts=1, size="1TiB").up()
+    cluster = configure(hosts=1, size="1TiB").overcommit(False).up()
 
     def budget():
         return sum(device["backing_budget"] for device in cluster.status()["devices"])
