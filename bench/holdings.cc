@@ -13,7 +13,7 @@ constexpr uint64_t kStampsPerFreshRead = 16;
 constexpr size_t kLateWrites = 8;
 // Whole writes need no buffers, so a worker's bound can be wide enough for the target to meet the overload.
 constexpr uint64_t kWritesAlwaysAllowed = 1 << 30;
-constexpr Duration kTakesOutlastDevice = 1s;  // at most, as docs/reserves.md promises
+constexpr Duration kTakesOutlastDevice = 1s;  // at most, as docs/users/reserves.md promises
 
 // Every word differs from zero and from its neighbours, and a whole block is filled at the speed of memory.
 void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {

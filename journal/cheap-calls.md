@@ -51,7 +51,7 @@ quarter of its size, with 32 workers and 50,000 operations/s over TCP. It is two
 
 So the hosts' share cannot be halved with plain claims. The generator is 40% of it, and the transport most of the rest. Sleeping costs a
 client as much as waiting out the reply, and it doubles the device's cost, because the device must then wake the client. Fewer calls are the
-only way down: `claim_many`, dropped claims, or a [reserve](../docs/reserves.md).
+only way down: `claim_many`, dropped claims, or a [reserve](../docs/users/reserves.md).
 
 ## asyncio
 

@@ -4,7 +4,7 @@ Twelve bugs of `evict=` were one fault. The library's loop guessed how many bloc
 assumed that all but one block would fit, and it gave up after 16 rounds. So it ended victims for claims that could never fit, and refused claims that could.
 The simulation and the placement test each had their own copy of the loop, and saw none of it.
 
-[The rule](../docs/reserves.md#evicting) now lives in `src/client/worker/evicting/`, and the library, the simulation and the placement test all drive it.
+[The rule](../docs/users/reserves.md#evicting) now lives in `src/client/worker/evicting/`, and the library, the simulation and the placement test all drive it.
 
 | Part | Job |
 |---|---|

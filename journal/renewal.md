@@ -2,7 +2,7 @@
 
 Caches keep a pool full, so every insert evicts. In 0.2.0 that meant a refusal, a release and a search among the last free blocks, against every other worker.
 At 100,000 inserts a second its p99 was 3 to 285 ms on one machine and 225 ms on 22, and with 1,024 hosts it was 8 to 12 s. Its reserves emptied below 1/32 free,
-which is where they were needed. [The manual](../docs/reserves.md) has today's rules, and [the performance page](../docs/performance.md) the figures.
+which is where they were needed. [The manual](../docs/users/reserves.md) has today's rules, and [the performance page](../docs/performance.md) the figures.
 
 A worker that evicts already owns the blocks that it needs. So one CAS, from its own word to its own next word, can stand for a release and a claim.
 

@@ -1,7 +1,7 @@
 # Reserves
 
 At the load of `rack.toml` a claim's cost is a packet and two wake-ups, so no tuning could take it below `echo`. A reserve avoids them:
-the worker claims in batches, and cuts the batches up with no request. [The manual](../docs/reserves.md) has the rules, and
+the worker claims in batches, and cuts the batches up with no request. [The manual](../docs/users/reserves.md) has the rules, and
 [the performance page](../docs/performance.md) the figures. Those below are from a busy machine, with `rack.toml` cut to 10 s.
 
 ## Where the blocks are kept

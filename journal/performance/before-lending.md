@@ -38,7 +38,7 @@ On `full-mixed`, 0.15 to 0.4% of claims with `evict=` are refused, some of them 
 
 ### Programs that evict when refused
 
-Such a program still works, but gains little and may lose. Give it [`evict=`](../../docs/reserves.md#evicting).
+Such a program still works, but gains little and may lose. Give it [`evict=`](../../docs/users/reserves.md#evicting).
 These p99s, in ms, are from a disturbed machine, whose cores waited for other guests 14% of the time. So are the next section's.
 
 | Workload | Evicting when refused | The same on 0.2.0 | Take | `echo` |

@@ -68,7 +68,7 @@ def settles_at(cluster, owned):
 
 
 def measure(what, condition, timeout=30):
-    """As wait_until, and prints how long it took: `pytest -rP` shows the figures of docs/failures.md."""
+    """As wait_until, and prints how long it took, which `pytest -rP` shows."""
     began = time.monotonic()
     value = wait_until(condition, timeout, what)
     print(f"measured: {what}: {time.monotonic() - began:.3f} s")

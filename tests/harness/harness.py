@@ -1,4 +1,4 @@
-"""Small clusters of real processes, for tests. conftest.py has the fixtures, and docs/testing.md an example.
+"""Small clusters of real processes, for tests. conftest.py has the fixtures.
 
 $TENURE_BUILD names the build to test; the default is build/.
 """

@@ -1,4 +1,4 @@
-"""Records one machine's part of a history, on a running cluster. See docs/history-check.md."""
+"""Records one machine's part of a history, on a running cluster. See docs/contributors/history-check.md."""
 
 import argparse
 import itertools

@@ -1,4 +1,4 @@
-# The model, the simulation and the planted bugs: see docs/verification.md.
+# The model, the simulation and the planted bugs: see docs/contributors/verification.md.
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(tenure_sim OBJECT ${sources})
