@@ -25,6 +25,9 @@ could have turned every device into a stranger. It is BLAKE2b now.
 
 A manager's `/readyz` waited until new devices admitted hosts, which needs every manager. An orchestrator that starts them in turn would have waited for ever.
 
+**Opposed commands duelled.** A command whose word is outranked reserves another counter. The simulation found a ban and two unbans that overwrote each other
+some thirty times, and fenced the host whenever it got in between. The loser now waits for a random time that doubles. Two commands used up to 34 counters or more, and now at most 10.
+
 ## Cost
 
 | Fault | 0.4.0 | Now |

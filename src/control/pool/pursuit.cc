@@ -18,8 +18,9 @@ class Pursuit {
         outcome_(outcome) {}
 
   Task<> run() {
-    for (bool is_saved = false;;) {
-      co_await settle();
+    // A device that is away delays each reading, so there are no more than it takes.
+    for (bool is_saved = false, is_read = false;;) {
+      if (!std::exchange(is_read, false)) co_await settle();
       if (!can_record()) {
         co_await sleep(runtime_, kRetry);
         continue;
@@ -27,7 +28,9 @@ class Pursuit {
       const Policy before = policy_;
       if (counter_ != 0 && !change_.numbered(policy_, copies_, counter_)) {
         counter_ = 0;
-        outcome_.saved = is_saved = false;
+        outcome_.recorded = outcome_.saved = is_saved = false;
+        co_await give_way();
+        continue;
       }
       if (counter_ == 0 && change_.at_once) change_.at_once(policy_, copies_);
       if (policy_ != before) {
@@ -38,6 +41,7 @@ class Pursuit {
       outcome_.recorded = counter_ != 0 || change_.at_once;
       if (counter_ == 0 && change_.numbered) {
         co_await reserve_counter();
+        is_read = true;
         continue;
       }
       if (outcome_.unshared) {
@@ -49,6 +53,7 @@ class Pursuit {
       if (change_.needs_managers && !is_saved) {
         co_await save();
         is_saved = true;
+        outcome_.saved = !outcome_.unreached.empty();  // which cannot pass for complete
         continue;
       }
       outcome_.saved = true;
@@ -60,6 +65,12 @@ class Pursuit {
  private:
   bool can_record() const {
     return std::ranges::any_of(copies_, change_.moving ? &Replica::ok : &Replica::has_policy);
+  }
+
+  // Lets a rival command end. Otherwise each would overwrite the other until both timed out.
+  Task<> give_way() {
+    patience_ = std::min<Duration>(2 * patience_, 1s);
+    co_await sleep(runtime_, patience_ + Duration(runtime_.random() % patience_.count()));
   }
 
   Task<> settle() {
@@ -145,6 +156,7 @@ class Pursuit {
   Policy policy_;
   Change::Copies copies_;
   uint32_t counter_ = 0;  // until one is reserved
+  Duration patience_ = kRetry / 2;
 };
 
 }  // namespace

@@ -118,6 +118,19 @@ TEST_F(Quorum, WithoutAMajorityABanActsAndAnUnbanWaits) {
   EXPECT_EQ(attach_after(2s), Status::kBanned);
 }
 
+TEST_F(Quorum, OpposedCommandsTakeTurns) {
+  begin(3);
+  for (Duration lead{}; lead < 20ms; lead += 500us) {
+    const uint32_t before = disks[0].policy.highest_counter();
+    control::Operator one(pool, pool.sites, {});
+    control::Operator other(pool, pool.sites, {});
+    Task<control::ChangeOutcome> banning = one.ban(kHead);
+    pool.pass(lead);
+    EXPECT_TRUE(pool.run(other.unban(kHead)).complete() && pool.run(std::move(banning)).complete());
+    EXPECT_LE(disks[0].policy.highest_counter() - before, 10) << lead / 1us;
+  }
+}
+
 TEST_F(Quorum, AManagerWithAnOldDiskAndOneThatMissedTheBanAdmitNobody) {
   begin(3);
   const control::Policy old = disks[1].policy;
