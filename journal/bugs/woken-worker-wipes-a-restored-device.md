@@ -1,4 +1,4 @@
-# A woken worker wipes a restored device (open)
+# A woken worker wipes a restored device
 
 **Found by** the model that tested recorded histories. Version 0.3.0 has it too.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The worker shows a signed mark from the lost past, and a device that is behind a mark starts again as a new one, however late that is. Holders are told, and no block is held twice.
 
-**Not tried.** Once the doubt has ended, a worker's mark could fence only its host, as its count of answers does. But that mark may be the only sign of the restore, for holders with the library of 0.3.0 and for a lost ban.
-Ending the memory is the safe side.
+**Fix.** Once a worker has been let in since the restore, [a lost mark fences only its own host](../testimony.md#late-marks). That was unsafe while such a mark could be the only sign of a lost ban,
+or of another worker's lost answers. [The quorum](../quorum.md) and testimony now cover those.
 
-**Test.** `test_a_worker_that_wakes_long_after_a_restore_costs_no_other_host_a_later_claim` is expected to fail.
+**Tests.** `wakes_long_after_a_restore` in `test_restores.py`; `LateMark`, and `Copies.AWorkersMarkFromTheFuture...`.

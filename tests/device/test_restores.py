@@ -139,3 +139,20 @@ def test_a_ban_that_succeeds_on_a_restored_device_holds(configure, tmp_path):
     cluster.tenure("ban", 1, "--timeout", "60s")
     cluster.wait_attached(0)
     assert cluster.host(1)["state"] == "banned"
+
+
+@pytest.mark.release_only
+def test_a_worker_that_wakes_long_after_a_restore_costs_no_other_host_a_later_claim(configure):
+    cluster = configure(size="16MiB")
+    cluster.set_config("device", 0, log_size="4MiB")
+    cluster.start().tenure("silence", "60s")
+    with lost_past(cluster):
+        sleeper = cluster.spawn_worker(0)
+        early = sleeper.claim(1)
+        sleeper.pause()
+    later = claim_when_free(cluster.connect(1), 1)
+    later.write(0, b"kept")
+    sleeper.resume()
+    with pytest.raises(tenure.Fenced):
+        early.read(0, 1)
+    assert later.read(0, 4) == b"kept"

@@ -368,6 +368,65 @@ TEST_F(Rollback, AMarkThatTheMemoryHasLostEndsItEvenAfterMoreRestarts) {
   EXPECT_FALSE(rig_.device->is_rolled_back());
 }
 
+// Another host has claimed since the restore.
+class LateMark : public Rollback {
+ protected:
+  LateMark() {
+    const Client agent = rig_.attach(1);
+    const SlotCommand open{.epoch = Epoch{1}};
+    EXPECT_EQ(agent.send(Op::kOpenSlot, bytes_of(open)).status(), Status::kOk);
+    other_.identity = worker_.identity;
+    other_.identity.head = Head{1};
+    now_ += 2s;
+    EXPECT_EQ(dial(other_), Status::kOk);
+    EXPECT_EQ(other_.claim(rig_, 0), Status::kOk);
+  }
+  Party other_;
+};
+
+TEST_F(LateMark, OfAWorkerFencesItsHostAndNoOther) {
+  worker_.greeting.mark = agent_.greeting.mark;
+  EXPECT_EQ(worker_.dial(rig_, later()).cause, FenceCause::kDeviceLost);
+  EXPECT_FALSE(rig_.record(0).tenancy.is_live());
+  EXPECT_EQ(other_.claim(rig_, 1), Status::kOk);
+}
+
+TEST_F(LateMark, OfAnAgentFencesItsHostOnce) {
+  Party next = agent_;
+  dial(agent_);
+  EXPECT_EQ(agent_.beat(rig_, later()), Status::kFenced);
+  const Attach attach{rig_.record(0).tenancy, 7};
+  ASSERT_EQ(agent_.link.at(later()).send(Op::kAttach, bytes_of(attach)).status(), Status::kOk);
+  next.identity.incarnation = rig_.record(0).tenancy.number();
+  next.greeting.last = {};
+  ASSERT_EQ(dial(next), Status::kOk);
+  EXPECT_EQ(next.beat(rig_, later()), Status::kOk);
+  EXPECT_EQ(other_.claim(rig_, 1), Status::kOk);
+}
+
+TEST_F(Copies, AWorkersMarkFromTheFutureMakesARunningDeviceWaitForTheManagersAndAnAgentsEndsIt) {
+  Party other{rig_.worker(1).identity()};
+  rig_.options.server = ServerName{1};
+  rig_.open(later());
+  rig_.answer_start();
+  ASSERT_EQ(dial(other), Status::kOk);
+  const DeviceTime copied = now_;
+  ASSERT_EQ(worker_.dial(rig_, now_ + 1h).status, Status::kOk);
+  const Fd file = open_file(rig_.options.memory, O_RDWR);
+  checked(pwrite(file.get(), &copied, sizeof copied, offsetof(Superblock, marked)), "write");
+
+  EXPECT_EQ(dial(worker_), Status::kFenced);
+  EXPECT_FALSE(rig_.record(0).tenancy.is_live());
+  EXPECT_EQ(rig_.try_attach(2), Status::kNotReady);
+  EXPECT_NE(other.claim(rig_, 0), Status::kOk);
+  rig_.answer_start();
+  EXPECT_EQ(other.claim(rig_, 0), Status::kOk);
+
+  agent_.greeting.mark = worker_.greeting.mark;
+  dial(agent_);
+  EXPECT_TRUE(rig_.device->is_rolled_back());
+}
+
 TEST_F(Rollback, AMarkThatTheDeviceDidNotSignCountsForNothing) {
   agent_.greeting.mark.at += 1h;
   dial(agent_);

@@ -20,11 +20,24 @@ std::bitset<kMaxHeads> witnesses_in(const Memory& memory) {
   return witnesses;
 }
 
+// A link's token is the time at which it was dialled.
+bool has_let_in_a_worker(const Memory& memory, DeviceTime since) {
+  for (Head head{}; raw(head) < get(memory.header().heads_seen); head = head + 1) {
+    for (const auto& seats : memory.tokens(head).workers) {
+      for (const HeadTokens::Seat& seat : seats) {
+        if (get(seat.latest.token) >= since) return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 // A kill between any two of these stores leaves a pause that is empty or true.
 Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
-    : superblock_(memory.superblock()),
+    : memory_(memory),
+      superblock_(memory.superblock()),
       key_(key),
       id_(superblock_.info.id),
       started_(now),
@@ -66,11 +79,17 @@ ProgressMark Progress::mark_beat(DeviceTime now) {
 
 // Only the loss of the memory needs a signature. A mark that the last root key signed must still end the
 // doubt.
-void Progress::judge(const ProgressMark& shown, std::optional<Head> beating) {
-  if (shown.device != id_) return;
+std::optional<Progress::LateLoss> Progress::judge(const ProgressMark& shown, Role role,
+                                                  std::optional<Head> beating) {
+  if (shown.device != id_) return std::nullopt;
   const auto has_it = [&](const Pause& pause) { return pause.after < shown.at && shown.at < pause.before; };
-  if (shown.at > get(superblock_.marked) || std::ranges::any_of(superblock_.pauses, has_it)) {
-    if (crypto_verify_16(shown.signature.data(), sign(shown.at).signature.data()) != 0) return;
+  const auto pause = std::ranges::find_if(superblock_.pauses, has_it);
+  const bool is_future = shown.at > get(superblock_.marked);
+  if (is_future || pause != superblock_.pauses.end()) {
+    if (crypto_verify_16(shown.signature.data(), sign(shown.at).signature.data()) != 0) return std::nullopt;
+    const LateLoss loss{is_future ? started_ : pause->before, is_future};
+    // Daemons' marks are recent, so the clock would soon hide those of the other hosts.
+    if ((role == Role::kWorker || !is_future) && has_let_in_a_worker(memory_, loss.start)) return loss;
     put(superblock_.info.id, DeviceId{}, std::memory_order_seq_cst);
   } else if (beating && shown.at < started_) {
     // It takes most of them, since an agent that stopped just as a copy was made has no later mark either.
@@ -78,6 +97,7 @@ void Progress::judge(const ProgressMark& shown, std::optional<Head> beating) {
     unheard_.reset(raw(*beating));
     if (2 * unheard_.count() < witnesses_) put(header_.in_doubt_until, {});
   }
+  return std::nullopt;
 }
 
 }  // namespace tenure::device

@@ -20,8 +20,14 @@ class Progress {
   // The first call begins the wait for a mark. However long the start took, no agent could show one before.
   void begin_wait(DeviceTime now);
   // If the device is behind the mark, its memory loses its identity, and nothing more is served from it.
-  // `beating`: the head whose agent shows it, on its connection for beats.
-  void judge(const ProgressMark& shown, std::optional<Head> beating);
+  // Once workers have been let in, that would cost claims that were made since, so it returns the loss
+  // instead. `beating`: the head whose agent shows it, on its connection for beats.
+  struct LateLoss {
+    DeviceTime start;  // the first after the restore, or else the latest
+    bool may_lack_a_start =
+        false;  // the mark is from the future, as when a machine is restored while it runs
+  };
+  std::optional<LateLoss> judge(const ProgressMark& shown, Role role, std::optional<Head> beating);
   // Whether the device has only just started, and too few agents have yet shown a mark.
   bool is_in_doubt(DeviceTime now) const { return now < get(header_.in_doubt_until); }
   bool has_just_started(DeviceTime now) const { return now < get(header_.restart); }
@@ -31,6 +37,7 @@ class Progress {
  private:
   ProgressMark sign(DeviceTime at) const;
 
+  const Memory& memory_;
   Superblock& superblock_;
   const Key key_;
   const DeviceId id_;
