@@ -73,8 +73,11 @@ class Turn:
             # The same program starts and reaches the devices, so this measures how long the daemon needs.
             self.stage.command("status")
             if target == "device":
-                wanted = ["serving", "draining"] + ["new"] * (kind != "wipe")
-                wait_until(lambda: self.stage.device_state(self.index) in wanted, 120, "the device serves")
+                self.await_device(kind)
+
+    def await_device(self, kind):
+        wanted = ["serving", "draining"] + ["new"] * (kind != "wipe")
+        wait_until(lambda: self.stage.device_state(self.index) in wanted, 120, "the device serves")
 
     @contextlib.contextmanager
     def link(self, kind, **which):

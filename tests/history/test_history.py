@@ -13,6 +13,7 @@ import copies
 import insert_scenarios
 import nemesis
 import pytest
+import quorum_deck
 import scenarios
 import upkeep
 from actors import HERE
@@ -62,7 +63,16 @@ ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-lea
 
 
 def exercise(
-    configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Stage, play=nemesis.play, times=()
+    configure,
+    folder,
+    shape,
+    seconds,
+    topics=TOPICS,
+    hosts=3,
+    make=Stage,
+    play=nemesis.play,
+    times=(),
+    managers=2,
 ):
     """Returns the promises that were never exercised. A run that fails leaves its history in `folder`.
 
@@ -70,7 +80,7 @@ def exercise(
     """
     transport, devices, size, seed = shape[:4]
     folder.mkdir()
-    cluster = configure(hosts=hosts, size=size, devices=devices, managers=2, transport=transport)
+    cluster = configure(hosts=hosts, size=size, devices=devices, managers=managers, transport=transport)
     stage = make(cluster, folder, int(os.environ.get("HISTORY_SEED", seed)))
     stage.reserves = RESERVES in shape
     try:
@@ -115,6 +125,12 @@ def test_a_short_history_of_inserts_and_copies_keeps_every_promise(configure, tm
     how = {"make": insert_scenarios.InsertStage, "play": insert_scenarios.play_briefly}
     missed = exercise(configure, tmp_path / "history", ("tcp", 2, "2GiB", 19), 0, QUICK_TOPICS, **how)
     assert missed.isdisjoint([*ALWAYS_EXERCISED, "victims-die-at-once", "renewed-blocks-are-blank"])
+
+
+def test_a_short_history_of_managers_that_forget_keeps_every_promise(configure, tmp_path):
+    how = {"play": quorum_deck.play, "managers": 3}
+    missed = exercise(configure, tmp_path / "history", ("tcp", 1, "384MiB", 18), 20, QUICK_TOPICS, **how)
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, "ban-outlives-wipe"])
 
 
 @pytest.mark.long
