@@ -105,10 +105,9 @@ def test_a_ban_outranks_earlier_changes_that_the_devices_have_lost_and_a_stopped
     cluster = configure(devices=2, managers=3).start()
     with dead(cluster.devices[1]):
         for command in ("ban", "unban") * 2:
-            wait_until(
-                lambda command=command: is_saved(cluster.tenure(command, 1, "--timeout", "1s", check=False)),
-                timeout=60,
-            )
+            # It cannot be complete, so it runs for all of its timeout.
+            tries = (cluster.tenure(command, 1, "--timeout", f"{s}s", check=False) for s in (2, 8, 50))
+            assert any(map(is_saved, tries))
         cluster.managers[2].kill()
         cluster.managers[1].pause()
         cluster.managers[0].pause()

@@ -87,10 +87,12 @@ void Admin::revoke_keys(Head head, uint32_t below) {
   run([&](Command& command) { return decide(command.op, head, Topic::kKey, below); });
 }
 
-// A command that fails may still take effect at any later time, so it leaves its topic in doubt for good.
+// A command that fails may still take effect, until a later one is complete.
 Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optional<BlockCount> limit) {
   Decision& decision = decisions_[{head, topic}];
   const bool first = decision.open++ == 0;
+  const std::shared_ptr<int> running = decision.running;
+  const bool alone = running.use_count() == 2;
   const uint64_t number = ++decision.commands;
 
   Task<control::ChangeOutcome> change = topic == Topic::kQuota ? op.set_quota(head, limit)
@@ -100,11 +102,16 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   const control::ChangeOutcome outcome = co_await change;
   world_.scheduler.trace("the command on head {} is {}", raw(head),
                          outcome.complete() ? "complete" : outcome.shortfall());
-  if (!outcome.complete() || !first || number != decision.commands) co_return;
+  if (!outcome.complete() || number != decision.commands || !(first || (alone && quorum_is_whole())))
+    co_return;
 
   world_.scheduler.count("commands completed");
   world_.disturb(world_.now());
-  decision = {.limit = limit, .commands = number, .lost = decision.lost};
+  decision = {.limit = limit,
+              .commands = number,
+              .running = running,
+              .outranks_others = !first || decision.outranks_others,
+              .lost = decision.lost};
   for (const Server* server : world_.in_pool()) {
     decision.setting = std::max(decision.setting, setting_on(*server, head, topic));
     if (server->witness.live(head)) judge_gain(server->index, head, Gain::kIncarnation);
@@ -130,10 +137,15 @@ uint64_t Admin::setting_on(const Server& server, Head head, Topic topic) const {
   return server.witness.value_at(server.layout.policy.at(raw(head)) + kFields[raw(topic)]);
 }
 
+bool Admin::quorum_is_whole() const {
+  return 2 * std::ranges::count_if(managers_, &ManagerHost::disk_is_whole) >= std::ssize(managers_);
+}
+
 void Admin::count_copies() {
   const bool disks_whole = std::ranges::all_of(managers_, &ManagerHost::disk_is_whole);
   for (const auto& [device, drain] : drains_)
     drains_lost_ |= drain.open > 0 || (!disks_whole && world_.devices_changed);
+  if (quorum_is_whole()) return;
   for (auto& [subject, decision] : decisions_) {
     const Head head = subject.first;
     const Topic topic = subject.second;
@@ -141,7 +153,7 @@ void Admin::count_copies() {
     const bool on_a_disk = setting_on_disks(head, topic) >= setting;
     const bool on_every_device = std::ranges::all_of(
         world_.in_pool(), [&](const Server* server) { return setting_on(*server, head, topic) >= setting; });
-    decision.lost |= decision.open > 0 || (!on_a_disk && !on_every_device);
+    decision.lost |= decision.open > 0 || decision.outranks_others || (!on_a_disk && !on_every_device);
   }
 }
 

@@ -29,7 +29,8 @@ class Admin {
   // One block, with the tag as its id.
   void add_one(Head head, const std::string& tag);
 
-  // After a wipe, a new device or a lost disk: forgets the decisions that no disk has and some device lacks.
+  // After a wipe, a new device or a lost disk: once most disks have gone back, forgets the decisions that no
+  // disk has and some device lacks.
   void count_copies();
   // Whether the device is known to grant claims.
   bool grants(const Server& server) const;
@@ -46,7 +47,9 @@ class Admin {
     uint64_t setting = 0;             // as the devices had it when it was acknowledged
     unsigned open = 0;                // commands that may yet take effect
     uint64_t commands = 0;
-    bool lost = false;  // for good: a running process may bring it back over a later decision
+    std::shared_ptr<int> running = std::make_shared<int>();  // each command has a copy, until it ends or dies
+    bool outranks_others = false;  // which failed, and only the quorum keeps from taking effect
+    bool lost = false;             // for good: a running process may bring it back over a later decision
 
     bool sure() const { return open == 0 && !lost; }
   };
@@ -79,6 +82,7 @@ class Admin {
   void judge_gain(DeviceIndex device, Head head, Gain gain);
   uint64_t setting_on(const Server& server, Head head, Topic topic) const;
   uint64_t setting_on_disks(Head head, Topic topic) const;
+  bool quorum_is_whole() const;
 
   World& world_;
   const std::deque<ManagerHost>& managers_;

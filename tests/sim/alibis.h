@@ -18,7 +18,7 @@ class Alibis {
   void booted(Head head);
   // That memory has the head as banned, or as not.
   void set_ban(DeviceId memory, Head head, bool banned) { note(bans_[{memory, head}], banned); }
-  // That memory keeps the head out while it waits for the managers, or no longer does.
+  // Whether the head's agent must wait to attach there: for the managers, or because it has a rival.
   void set_waiting(DeviceId memory, Head head, bool waits) { note(waits_[{memory, head}], waits); }
   // A command may fence any incarnation that begins by `until`. Managers finish its `orders` later, each
   // once.

@@ -207,9 +207,13 @@ void Host::ring(DeviceIndex device) {
 
 void Host::report(const std::string& event) {
   world_.scheduler.trace("agent{} says: {}", raw(head), event);
+  const bool waits =
+      event.ends_with(explain(Status::kNotReady)) || event.ends_with(explain(Status::kHeadTaken));
   for (const Server& server : world_.servers) {
-    if (event.starts_with(fmt::format("device {}:", raw(server.index))))
-      world_.alibis.set_waiting(server.info().id, head, event.ends_with(explain(Status::kNotReady)));
+    if (!event.starts_with(fmt::format("device {}:", raw(server.index)))) continue;
+    // It must not end the wait of another machine with this head.
+    if (std::exchange(waits_[server.index], waits) || waits)
+      world_.alibis.set_waiting(server.info().id, head, waits);
   }
 }
 

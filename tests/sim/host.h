@@ -71,6 +71,7 @@ class Host final : private agent::AgentEnvironment {
   uint64_t boots_ = 0;
   agent::State saved_;
   bool restored_ = false;
+  std::map<DeviceIndex, bool> waits_;
   Time saves_fail_until_{};
   std::vector<agent::State> older_;           // what it saved before, since it booted
   std::map<agent::Use, agent::State> parts_;  // in the workers' own files
