@@ -1,6 +1,15 @@
 #include "core/runtime/runtime.h"
 
+#include "core/runtime/loan.h"
+
 namespace tenure {
+
+void Link::lend(Op op, ByteView first, Loan loan) {
+  Bytes payload = copy_of(first);
+  for (const ByteView part : loan.body) append(payload, part);
+  if (!loan.body.empty() && loan.on_moved) loan.on_moved();
+  send(op, first, ByteView(payload).subspan(first.size()));
+}
 
 class Runtime::CallbackAlarm final : public Alarm, public Recycled {
  public:
