@@ -16,15 +16,14 @@ void raise_in_python();
 // What to pass for a parameter of that type. A wrong value is a TypeError that has `name`.
 template <typename Parameter>
 decltype(auto) from_python(py::handle value, const char* name) {
-  using T = std::remove_cvref_t<Parameter>;
+  using Bare = std::remove_cvref_t<Parameter>;
+  using T = std::conditional_t<std::is_same_v<Bare, std::string_view>, std::string, Bare>;
   if constexpr (requires { T::kBoxed; }) {
     if (T* const boxed = Boxed<T>::unbox(value)) return *boxed;
   } else if constexpr (std::is_same_v<T, py::handle>) {
     return py::handle(value);
   } else if constexpr (std::is_base_of_v<py::object, T>) {
     if (py::isinstance<T>(value)) return py::reinterpret_borrow<T>(value);
-  } else if constexpr (std::is_same_v<T, std::string_view>) {
-    return from_python<std::string>(value, name);
   } else if (!value.is_none() || !requires { typename T::element_type; }) {
     constexpr bool kInPlace = std::is_same_v<Parameter, T&> || !std::is_copy_constructible_v<T>;
     try {

@@ -56,13 +56,13 @@ Stock::Duty Stock::drop(Drop drop) {
   const bool needs_blank = blanks_.size() < 2 * terms_.largest_take;
   if (shelf == shelves_.end() || !needs_blank || drop.keeps_handle || !ledger_.try_to_empty(holding)) {
     holding.condemned = true;
-    surely([&] { drops_.push_back(drop); });
+    surely([&, drops = &drops_] { drops->push_back(drop); });
     // A library that has closed collects nothing more, so its drops must not keep it alive.
     return {announce(first || drops_.size() == kMostDrops),
             drop.keeps_handle ? nullptr : std::move(holding.library)};
   }
   for (const TableEntry& entry : holding.entries) surely([&] { shelf->dropped.push_back(entry); });
-  surely([&] { blanks_.push_back(&holding); });
+  surely([&, blanks = &blanks_] { blanks->push_back(&holding); });
   ++news_.drops;
   drop.evicted ? void(news_.evicts = true) : void(news_.let_go += holding.entries.size());
   return {announce(first), first ? holding.library : nullptr};
