@@ -55,7 +55,13 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
       return attach(who, read_as<tenure::Tenancy<Incarnation>>(reply.payload).number());
     case Op::kFence: {
       const auto order = read_as<Fence>(request);
+      if (order.workers_only != 0) return fence_workers(order.head, order.incarnation);
       return fence(order.head, order.incarnation, order.cause);
+    }
+    case Op::kOpenSlot: {
+      const auto order = read_as<SlotCommand>(request);
+      heads_[who.head].opened_epochs[raw(order.slot)] = order.epoch;
+      return;
     }
     case Op::kFenceSlot:
       return fence_slot(who, read_as<SlotCommand>(request));
@@ -260,12 +266,23 @@ void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
   heads_[head].blocks = 0;
 }
 
-void Witness::fence_slot(Identity who, const SlotCommand& command) {
+// They may live, so it takes the same grounds as a fence of their host.
+void Witness::fence_workers(Head head, Incarnation incarnation) {
+  const std::optional<Identity> agent = live(head);
+  if (!agent || agent->incarnation != incarnation) return;
+  const Tenancy& host = heads_[head];
+  alibis_.judge_fence(*agent, FenceCause::kSilence, host.attached, host.last_beat, host.revoked);
+  scheduler_.count("fences of a shut-down host's workers");
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1)
+    fence_slot(*agent, {host.opened_epochs[raw(slot)], slot}, true);
+}
+
+void Witness::fence_slot(Identity who, const SlotCommand& command, bool for_silence) {
   who.role = Role::kWorker;
   who.slot = command.slot;
   who.epoch = command.epoch;
   if (is_fenced(who)) return;
-  alibis_.judge_slot_fence(who);
+  if (!for_silence) alibis_.judge_slot_fence(who);
   scheduler_.count("fences of slots");
   if (is_taking_an_offer(who)) {
     scheduler_.count("fences of slots that were taking an offer");

@@ -109,6 +109,7 @@ class Witness {
     Time revoked = Time::max();  // when its key was
     Time offers_spoilt{};        // when an acceptor last ended, or the operator last cut one short
     BlockCount blocks = 0;
+    std::array<Epoch, kMaxSlots> opened_epochs{};
     std::array<Epoch, kMaxSlots> fenced_epochs{};
   };
 
@@ -135,7 +136,8 @@ class Witness {
   Making* offer_awaiting(const Identity& who, Block block, Word offered);
   void attach(const Identity& agent, Incarnation incarnation);
   void fence(Head head, Incarnation incarnation, FenceCause cause);
-  void fence_slot(Identity who, const SlotCommand& command);
+  void fence_workers(Head head, Incarnation incarnation);
+  void fence_slot(Identity who, const SlotCommand& command, bool for_silence = false);
   bool is_taking_an_offer(const Identity& worker) const;
   Tenancy* tenancy_named(Owner owner);
 

@@ -5,6 +5,9 @@
 namespace tenure::agent {
 namespace {
 
+// The last step comes before the last grace ends, since a manager may then fence this worker.
+constexpr Duration kLastPause = kGraceStep - 1s;
+
 // Two adjacent words of a HeadRecord.
 struct Heartbeat {
   uint64_t beat = 0;
@@ -35,7 +38,7 @@ Task<> StandIn::beat(Ticket ticket) {
   const Address address =
       Layout(ticket.blocks).heads.at(raw(credential.identity.head)) + offsetof(HeadRecord, beat);
   Heartbeat heartbeat;
-  for (const Instant end = runtime_.now() + kGrace - kGraceStep; runtime_.now() < end;) {
+  for (const Instant end = runtime_.now() + kGrace - kLastPause; runtime_.now() < end;) {
     heartbeat = {runtime_.random(), channel.device_time() + kGraceStep};
     const size_t known = channel.device_time() == DeviceTime() ? sizeof heartbeat.beat : sizeof heartbeat;
     const Reply reply = co_await channel.store(address, bytes_of(heartbeat).first(known));
@@ -43,7 +46,7 @@ Task<> StandIn::beat(Ticket ticket) {
     co_await sleep(runtime_, kBeatInterval);
   }
   // The agent has not come back, so offers to the host no longer put off its fence.
-  co_await sleep(runtime_, kGraceStep);
+  co_await sleep(runtime_, kLastPause);
   co_await channel.cas(address + offsetof(Heartbeat, grace_until),
                        std::bit_cast<uint64_t>(heartbeat.grace_until), 0);
 }

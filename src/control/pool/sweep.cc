@@ -189,4 +189,15 @@ Task<Swept> sweep_slots(Channel& channel, const Layout& layout, std::bitset<kMax
   co_return swept;
 }
 
+Task<Swept> sweep_workers(Channel& channel, const Layout& layout, std::set<Head> heads) {
+  std::vector<Range> counts;
+  counts.reserve(heads.size());
+  for (const Head head : heads)
+    counts.push_back({layout.heads.at(raw(head)) + offsetof(HeadRecord, owned), sizeof(BlockCount)});
+  if (counts.empty()) co_return Swept{};
+  Pass pass(channel, layout, Stale::kOfSlots, std::move(counts));
+  const Swept swept = co_await pass.run();
+  co_return swept;
+}
+
 }  // namespace tenure::control

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <bitset>
+#include <set>
 
 #include "control/pool/read.h"
 
@@ -30,5 +31,8 @@ Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads);
 
 // The same for fenced slots of the channel's own incarnation.
 Task<Swept> sweep_slots(Channel& channel, const Layout& layout, std::bitset<kMaxSlots> slots);
+
+// The same for live incarnations whose slots are all fenced.
+Task<Swept> sweep_workers(Channel& channel, const Layout& layout, std::set<Head> heads);
 
 }  // namespace tenure::control

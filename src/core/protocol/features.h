@@ -10,8 +10,9 @@ namespace tenure {
 enum class Feature : uint8_t {
   kPackedFrames = 0,
   kSweep = 1,
-  kQuorum = 2,     // the annex has the servers' names
-  kWitnesses = 3,  // an agent shows the counts of its workers that have ended
+  kQuorum = 2,        // the annex has the servers' names
+  kWitnesses = 3,     // an agent shows the counts of its workers that have ended
+  kFenceWorkers = 9,  // see Fence::workers_only
 };
 
 struct Features {
@@ -32,6 +33,7 @@ struct Features {
 inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kPackedFrames)
                                              .with(Feature::kSweep)
+                                             .with(Feature::kFenceWorkers)
                                              .with(Feature::kQuorum)
                                              .with(Feature::kWitnesses);
 

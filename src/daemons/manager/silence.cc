@@ -20,6 +20,11 @@ Silence::Vigil vigil_of(int64_t polls, DeviceTime since) {
           static_cast<uint64_t>(since.time_since_epoch() / 1ms + 1)};
 }
 
+// Offers wait for a stopped agent, but its workers' claims only while those beat.
+DeviceTime next_fence_from(const HeadRecord& record) {
+  return record.owned > 0 ? record.grace_until : control::end_of_grace(record);
+}
+
 }  // namespace
 
 int64_t Silence::Vigil::polls_since(DeviceTime time) const {
@@ -53,7 +58,7 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     const HeadRecord& record = poll.records[head];
     Watched& watched = heads_[head];
     const DeviceTime silent_since = std::max(record.heard_at, suspended_until);
-    const DeviceTime graced_until = control::end_of_grace(record);
+    const DeviceTime graced_until = next_fence_from(record);
     watched.lateness = std::max<int64_t>(watched.lateness - 1, 0);
     if (!record.tenancy.is_live() || record.tenancy != watched.tenancy) {
       watched = {record.tenancy, record.beat};
@@ -94,9 +99,10 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     const bool excused = mass_ || congested_ || watched.lateness > kLateMemory;
     const bool overdue = (!excused && watched.quiet * kPollInterval >= policy.silence()) ||
                          watched.quiet_in_all * kPollInterval >= most;
-    if (overdue && poll.now >= control::end_of_grace(poll.records[head])) {
-      fences.push_back(
-          {watched.tenancy.number(), watched.beat, static_cast<Head>(head), FenceCause::kSilence});
+    if (overdue && poll.now >= next_fence_from(poll.records[head])) {
+      const bool workers_only = poll.now < control::end_of_grace(poll.records[head]);
+      fences.push_back({watched.tenancy.number(), watched.beat, static_cast<Head>(head), FenceCause::kSilence,
+                        static_cast<uint8_t>(workers_only)});
     }
   }
   return fences;

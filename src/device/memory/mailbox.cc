@@ -159,8 +159,21 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   if (command.cause == FenceCause::kKeyRevoked && command.beat == Fence::kIfRevoked &&
       !gate_.is_revoked(agent))
     return note(call, entry, Status::kMismatch);
-  fence_head(call, command.head, command.cause);
+  command.workers_only != 0 ? fence_workers(call, command.head)
+                            : fence_head(call, command.head, command.cause);
   return Status::kOk;
+}
+
+// Only their agent could know that they are dead.
+void Mailbox::fence_workers(Call call, Head head) {
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    Tenancy<Epoch>& tenancy = memory_.slot(head, slot).tenancy;
+    if (!get(tenancy).is_live()) continue;
+    note_if_slot_may_live(memory_, Owner::holder(head, get(memory_.head(head).tenancy).number(), slot), true);
+    shut_out(call, head, tenancy);
+    if (clock_) call.now = clock_();
+    finish_slot_fence(call, head, slot);
+  }
 }
 
 void Mailbox::fence_head(Call call, Head head, FenceCause cause) {
@@ -237,7 +250,7 @@ Status Mailbox::fence_slot(const Call& call, const SlotCommand& command, Answer&
   if (get(slot.tenancy) == Tenancy(command.epoch, Standing::kLive)) {
     note_if_slot_may_live(memory_, entry.after, command.may_live != 0);
     shut_out(call, call.caller.head, slot.tenancy);
-    finish_slot_fence(call, command.slot);
+    finish_slot_fence(call, call.caller.head, command.slot);
   } else {
     note(call, entry, Status::kMismatch);
     if (command.epoch > get(slot.tenancy).number()) return Status::kMismatch;
@@ -246,9 +259,10 @@ Status Mailbox::fence_slot(const Call& call, const SlotCommand& command, Answer&
   return Status::kOk;
 }
 
-void Mailbox::finish_slot_fence(const Call& call, Slot slot) {
-  SlotRecord& record = memory_.slot(call.caller.head, slot);
+void Mailbox::finish_slot_fence(const Call& call, Head head, Slot slot) {
+  SlotRecord& record = memory_.slot(head, slot);
   log::Record entry = slot_record(call, Op::kFenceSlot, {get(record.tenancy).number(), slot});
+  entry.after = Owner::holder(head, get(memory_.head(head).tenancy).number(), slot);
   entry.cause = FenceCause::kWorkerGone;
   entry.length = get(record.owned);
   keep_slots_lease(memory_, entry.after);
@@ -275,7 +289,8 @@ void Mailbox::finish_fences(DeviceTime now) {
     const Call call{memory_.notes(head).lane, memory_.notes(head).fencer, now};
     if (memory_.head(head).tenancy.standing() == Standing::kFencing) finish_head_fence(call, head);
     for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
-      if (memory_.slot(head, slot).tenancy.standing() == Standing::kFencing) finish_slot_fence(call, slot);
+      if (memory_.slot(head, slot).tenancy.standing() == Standing::kFencing)
+        finish_slot_fence(call, head, slot);
     }
   }
 }

@@ -36,7 +36,8 @@ class Mailbox {
   void finish_head_fence(const Call& call, Head head);
   Status open_slot(const Call& call, const SlotCommand& command);
   Status fence_slot(const Call& call, const SlotCommand& command, Answer& answer);
-  void finish_slot_fence(const Call& call, Slot slot);
+  void finish_slot_fence(const Call& call, Head head, Slot slot);
+  void fence_workers(Call call, Head head);
   Status ring(const Call& call, Head head);
 
   template <typename Number>
