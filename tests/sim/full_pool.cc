@@ -9,6 +9,7 @@ using Greed = User::Greed;
 
 constexpr Duration kJoining = 3s;
 constexpr Duration kLongestWait = 2s;
+constexpr Duration kLongestWaitForRun = 3s;
 constexpr Duration kSteady = 10s;  // promise 12 applies after this
 constexpr Duration kWindow = 2s;
 constexpr double kOftenEnough = 20;  // evictions a second, for a worker's blocks to be counted on
@@ -65,6 +66,7 @@ class FullPool {
     const uint64_t scene = chance_.below(4);
     if (scene == 0) share_steadily();
     if (scene == 1) wait_for_room(first, late);
+    if (scene == 1) wait_for_a_run(first, late);
     if (scene > 1) join(first, late);
     for (User* user : stage_.users()) user->close_reserve();
     stage_.await_calls();
@@ -137,6 +139,20 @@ class FullPool {
     scheduler_.count("claims that waited in a full pool");
     late.await_room_surely(chance_.between(1, most), kLongestWait);
     run_until(world_.now() + kLongestWait);
+  }
+
+  // So is a run, however the holder gives blocks back.
+  void wait_for_a_run(User& first, User& late) {
+    stage_.await_calls();
+    late.release_all();
+    BlockCount largest = 0;
+    for (const Server* server : world_.in_pool()) largest = std::max(largest, server->site.blocks);
+    fill(first, world_.blocks / 100, world_.now() + 1s + kLongestWaitForRun);
+    run_until(world_.now() + 1s);
+    scheduler_.count("runs that waited in a full pool");
+    late.await_room_surely(chance_.between(2, std::min(largest, world_.blocks / 2) / 2), kLongestWaitForRun,
+                           true);
+    run_until(world_.now() + kLongestWaitForRun);
   }
 
   // Every worker keeps to a habit of its own.

@@ -21,8 +21,8 @@ class User {
   void claim_surely(BlockCount blocks, bool contiguous) {
     claim({.request = {blocks, contiguous}, .surely = true});
   }
-  void await_room_surely(BlockCount blocks, Duration timeout) {
-    claim({.request = {blocks, false, true}, .timeout = timeout, .surely = true});
+  void await_room_surely(BlockCount blocks, Duration timeout, bool contiguous = false) {
+    claim({.request = {blocks, contiguous, true}, .timeout = timeout, .surely = true});
   }
   // Returns the tag, if it had a claim to give.
   std::optional<std::string> give_surely(Head to);
