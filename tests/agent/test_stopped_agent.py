@@ -1,4 +1,4 @@
-"""Open bugs of a host whose agent is stopped. Each test asks for the right behaviour, and so fails."""
+"""A host whose agent is stopped. The tests that are expected to fail show open bugs."""
 
 import pytest
 
@@ -18,7 +18,6 @@ def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(
     wait_until(lambda: cluster.status()["owned"] == len(claims[1].blocks), timeout=1)
 
 
-@pytest.mark.xfail(reason="only its agent can fence a slot", raises=AssertionError)
 def test_a_shutdown_frees_in_10_s_all_but_what_is_on_offer(configure):
     cluster = configure().start()
     dying = cluster.spawn_worker(0)
