@@ -37,21 +37,19 @@ def swept_amid_reboots(case):
 def shutdown_frees_blocks(case):
     """If a host's workers die after its agent got SIGTERM, their blocks are free within 10 s.
 
-    That is the first 10 s in which nothing is on offer to the host, or those after the grace.
+    Only what is on offer to the host may stay, until 10 s after the grace.
     """
     for fault in case.history.select("host", "shutdown"):
-        start = fault.start
-        for status in case.history.statuses_from(fault.start):
-            if status.earliest >= min(fault.end, fault.start + GRACE, in_10_s(case, start)):
-                break
-            if host_in(status, fault.head)["offered"]:
-                start = status.earliest
 
         def is_free(status, head=fault.head):
             return not host_in(status, head)["blocks"] and not host_in(status, head)["awaiting_sweep"]
 
+        def has_nothing(status, head=fault.head):
+            return is_free(status, head) and not host_in(status, head)["offered"]
+
         if not case.excuses.managers_out(False).touches(fault.start, fault.end):
-            yield from frees_in_10_s(case, start, fault.end, is_free, fault)
+            yield from frees_in_10_s(case, fault.start, fault.end, is_free, fault)
+            yield from frees_in_10_s(case, fault.start + GRACE, fault.end, has_nothing, fault)
 
 
 @promise

@@ -1630,8 +1630,14 @@ def grace_outlives_the_workers(s, bad):
 @story("shutdown-frees-blocks")
 def offers_put_off_a_shutdown_for_good(s, bad):
     s.fault("shutdown", "host", 73, meanwhile=True, head=0)
-    watch_for(s, 60, blocks=1, offered=1)
-    watch_for(s, 12, blocks=int(bad), offered=int(bad))
+    watch_for(s, 60, offered=1)
+    watch_for(s, 12, offered=int(bad))
+
+
+@story("shutdown-frees-blocks")
+def an_offer_keeps_no_claim_of_a_dead_worker(s, bad):
+    s.fault("shutdown", "host", 13, meanwhile=True, head=0)
+    watch_for(s, 12, blocks=int(bad), offered=1)
 
 
 @story("shutdown-frees-blocks")
