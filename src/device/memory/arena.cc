@@ -244,13 +244,13 @@ uint64_t Arena::memory_left(uint64_t resident) const {
 }
 
 uint64_t Arena::find_room(uint64_t resident) const {
-  return std::min(memory_.room(resident), resident + memory_left(resident));
+  return std::min(memory_.room(resident, promised_), resident + memory_left(resident));
 }
 
 // One look serves for several chunks, but for only a small part of what is left, which other devices take
 // too.
 bool Arena::may_take_a_chunk() {
-  if (limits_.is_for_data && memory_.room_for_data() < kChunkBytes) return false;
+  if (limits_.is_for_data && memory_.room_for_data(promised_) < kChunkBytes) return false;
   if (safe_chunks_-- > 0) return true;
   const uint64_t chunks = memory_left(backing().resident) / kChunkBytes;
   safe_chunks_ = static_cast<int64_t>(std::min(chunks / kChunksPerLook, kChunksPerLook));
@@ -366,6 +366,10 @@ bool Arena::balance(DeviceTime now) {
 void Arena::set_budget(uint64_t bytes) {
   const SpinGuard guard(lock_);
   budget_ = bytes;
+}
+
+void Arena::set_promised(bool promised) {
+  if (promised_.exchange(promised) != promised) room_ = find_room(backing().resident);
 }
 
 Backing Arena::backing() const {

@@ -66,6 +66,8 @@ class Arena {
   Backing backing() const;
   // What is in use above it stays, and nothing more is taken.
   void set_budget(uint64_t bytes);
+  // Whether the budget was granted in full, and so fitted into the file system. See `Memory::room_for_data`.
+  void set_promised(bool promised);
 
  private:
   enum class Chunk : uint64_t {};
@@ -107,6 +109,7 @@ class Arena {
   SparseArray<uint64_t> counted_;  // a bit for each page before counted_end_
   std::atomic<bool> counting_ = true;
   std::atomic<Chunk> swept_;
+  std::atomic<bool> promised_ = false;
   std::atomic<uint64_t> room_ = 0;        // the most that the system would give, at the last look
   std::atomic<int64_t> safe_chunks_ = 0;  // that it may take before it asks `memory_left` again
   DeviceTime period_end_{};               // these two are `balance`'s own

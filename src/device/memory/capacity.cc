@@ -31,6 +31,7 @@ void CapacityKeeper::tend(DeviceTime now) {
   const bool overcommit = overcommit_;
   enforced_ = overcommit || budget == 0 ? budget : std::max(enforced_, budget);
   data_.set_budget(enforced_);
+  data_.set_promised(!overcommit);
 
   const uint64_t backed = std::min(data_.backing().budget, budget == 0 ? UINT64_MAX : budget);
   set_capacity(overcommit ? memory_.layout().blocks : backed / kBlockBytes);

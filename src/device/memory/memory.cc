@@ -312,18 +312,18 @@ void Memory::discard(FileRange range) const {
           "cannot discard memory");
 }
 
-uint64_t Memory::room_for_data() const {
+uint64_t Memory::room_for_data(bool promised) const {
   constexpr uint64_t kMostKeptBack = 256 << 20;  // for offers, more heads and lanes, and agents' files
   struct statvfs status {};
   checked(fstatvfs(file_.get(), &status), "cannot examine memory");
   // A file system that was mounted without a size reports none.
   if (status.f_blocks == 0) return INT64_MAX;
   const uint64_t left = status.f_bavail * status.f_frsize;
-  return left - std::min({left, status.f_blocks * status.f_frsize / 8, kMostKeptBack});
+  return promised ? left : left - std::min({left, status.f_blocks * status.f_frsize / 8, kMostKeptBack});
 }
 
-uint64_t Memory::room(uint64_t held) const {
-  return std::min(layout_.blocks * kBlockBytes, held + room_for_data());
+uint64_t Memory::room(uint64_t held, bool promised) const {
+  return std::min(layout_.blocks * kBlockBytes, held + room_for_data(promised));
 }
 
 std::vector<FileRange> Memory::resident_parts_of(FileRange range) const {

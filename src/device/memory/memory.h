@@ -195,10 +195,11 @@ class Memory {
 
   Mapping map(FileRange range) const { return {file_, range.bytes, range.offset}; }
   void discard(FileRange range) const;
-  // What the file system has left for blocks' data. A part is kept back for everything else.
-  uint64_t room_for_data() const;
+  // What the file system has left for blocks' data. A part is kept back for everything else, but not from
+  // data that was promised its memory: that part may be in use, as it is meant to be.
+  uint64_t room_for_data(bool promised = false) const;
   // The most that an arena which holds so many bytes could hold, with what the file system has left.
-  uint64_t room(uint64_t held) const;
+  uint64_t room(uint64_t held, bool promised) const;
 
   // For an upgrade from layout 1.
   uint8_t old_contents(Block block) const { return map_.as<uint8_t>(plan_.old_contents)[raw(block)]; }
