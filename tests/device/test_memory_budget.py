@@ -342,3 +342,18 @@ def test_a_slow_cache_that_comes_late_gets_its_share(configure):
         return len(late) > 150
 
     wait_until(has_its_share, timeout=40)
+
+
+def test_a_run_is_cleared_in_the_part_of_a_segment_that_ends_the_capacity(configure):
+    cluster = with_budget(configure, 4096, 1000, devices=2).start()
+    holder = cluster.connect(0, cache=True)
+    requests = holder.release_requests()
+    held = {claim.blocks[0]: claim for claim in claim_all(holder, most=2000)}
+    with ThreadPoolExecutor() as threads:
+        waiting = threads.submit(cluster.connect(1).claim, 600, contiguous=True, wait=True, timeout=30)
+        while not waiting.done():
+            if request := requests.get(0.1):
+                for block in request.blocks or list(held)[: request.amount]:
+                    if block in held:
+                        held.pop(block).release()
+        assert waiting.result().size == 600 * BLOCK
