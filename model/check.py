@@ -23,6 +23,7 @@ QUICK = {
     "twins": ["DIALS=5", "DIALS=4 AGENT=1"],
     "rollback": ["MARKS=6"],
     "witness": ["CALLS=6"],
+    "rest": ["FAULTS=3", "REST=2 FAULTS=4", "PART=MAJORITY", "PART=RESTORE"],
     "late": ["CALLS=3", "CALLS=3 OLD=1"],
     "quorum": ["FAULTS=2", "MOVE=1", "N=3 LEAVE=0", "CHANGES=2 LEAVE=0", "N=1 FAULTS=4 MOVE=1"],
 }
@@ -39,6 +40,7 @@ LONG = {
     "twins": ["DIALS=6", "DIALS=5 AGENT=1"],
     "rollback": ["MARKS=7"],
     "witness": ["CALLS=8"],
+    "rest": ["REST=8 FAULTS=4", "PART=MAJORITY SILENCE=6 REST=16"],
     "late": ["CALLS=4", "CALLS=5 OLD=1"],
     "quorum": [
         "FAULTS=4",
@@ -74,6 +76,9 @@ BOUNDS = {
     "named_only": "MOVE=1",
     "joiner_counts": "MOVE=1",
     "few_disks_go_back": "FAULTS=3 LEAVE=0",
+    "unheard_rest_abstains": "PART=MAJORITY",
+    "heard_rest_votes": "PART=MAJORITY",
+    "rest_is_no_witness": "PART=RESTORE",
     # The library's way of renewing needs these rules. The others are shown on a way that needs them all.
     "own_slot_only": "WAY=CONFIRMED",
     "live_only": "WAY=CONFIRMED",
