@@ -101,7 +101,7 @@ def claim_when_free(worker, blocks, contiguous=False):
 class Cuts:
     """The switches of `tenure pool --cuts`, as src/core/net/cuts.h lays them out. Make it before start()."""
 
-    FIRST = (("device", 0), ("manager", 16), ("host", 24), ("agent", 1048), ("worker", 2072))
+    FIRST = (("device", 0), ("manager", 64), ("host", 72), ("agent", 1096), ("worker", 2120))
 
     def __init__(self, cluster):
         self.file = cluster.dir / "cuts"

@@ -62,6 +62,7 @@ void AgentLink::Parts::connect() {
 void AgentLink::Parts::join() {
   Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}};
   fields["testifies"] = true;
+  fields["most_devices"] = kMaxDevices;
   fields["permits"] = true;
   if (head) fields["head"] = *head;
   post(socket, "join", std::move(fields));

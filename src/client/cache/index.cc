@@ -217,13 +217,13 @@ std::optional<Location> Index::locate(EntryRef ref) const {
 }
 
 bool Index::is_silent(const Location& location, Duration patience) const {
-  const auto silences =
-      std::span(header().silences).first(std::min(header().silences_used.load(), kMaxDevices));
-  return std::ranges::any_of(silences, [&](const SilentDevice& silence) {
-    return silence.time.load() > patience && std::ranges::any_of(location.runs, [&](const PermitRun& run) {
-             return Era{run.permit.era} == silence.era;
-           });
-  });
+  const uint32_t count = std::min(header().silences_used.load(), kMaxDevices);
+  for (uint32_t number = 0; number < count; ++number) {
+    const SilentDevice& device = silence(number);
+    const auto is_there = [&](const PermitRun& run) { return Era{run.permit.era} == device.era; };
+    if (device.time.load() > patience && std::ranges::any_of(location.runs, is_there)) return true;
+  }
+  return false;
 }
 
 template <typename Change>

@@ -52,6 +52,9 @@ class Index {
   static std::unique_ptr<Index> create(const std::filesystem::path& path);
 
   IndexHeader& header() const { return file_.header; }
+  SilentDevice& silence(uint32_t number) const {
+    return number < kFirstDevices ? header().silences[number] : file_.more_silences[number - kFirstDevices];
+  }
   bool is_retired() const { return header().preamble.retired != 0 || header().preamble.magic != kMagic; }
   // Whether it is still the host's index. Nobody can find it to retire it once its file has been removed.
   bool stands() const;

@@ -161,5 +161,17 @@ TEST_F(Race, AKeyThatIsOnlyEverReplacedNeverMisses) { EXPECT_EQ(run(false), 0); 
 
 TEST_F(Race, NoErasedOrReplacedValueComesBack) { run(true); }
 
+TEST(Index, AnyOfThePoolsDevicesCanBeSilent) {
+  TestCache cache;
+  ASSERT_TRUE(cache.set("k", 1));
+  const Location location = cache.find("k").value();
+  cache.index->header().silences_used = kMaxDevices;
+  EXPECT_TRUE(cache.index->find(cache.name("k"), 1s));
+  cache.index->silence(kMaxDevices - 1).era = Era{location.runs[0].permit.era};
+  cache.index->silence(kMaxDevices - 1).time = 2s;
+  EXPECT_FALSE(cache.index->find(cache.name("k"), 1s));
+  EXPECT_EQ(offsetof(IndexHeader, entries_used), 320) << "where 0.4.0 has it";
+}
+
 }  // namespace
 }  // namespace tenure::cache

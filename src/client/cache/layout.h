@@ -146,7 +146,7 @@ struct IndexHeader {
   std::array<unsigned char, 16> secret;
   std::atomic<uint32_t> offers;  // in which the last keeper left its blocks to the next; 0 while one serves
   std::atomic<uint32_t> silences_used;
-  std::array<SilentDevice, kMaxDevices> silences;
+  std::array<SilentDevice, kFirstDevices> silences;  // see Index::silence
 
   // Only the keeper changes these.
   alignas(64) std::atomic<uint32_t> entries_used;
@@ -169,6 +169,7 @@ struct IndexFile {
   IndexHeader header;
   std::array<std::atomic<uint32_t>, 4096> removals;  // by bucket number modulo its size
   std::array<std::atomic<EntryId>, kBuckets> buckets;
+  std::array<SilentDevice, kMaxDevices - kFirstDevices> more_silences;  // where 0.4.0 has padding
   alignas(4096) std::array<IndexEntry, kMaxEntries> entries;
   std::array<PieceLink, kMaxLinks> links;
   std::array<SharedPermit, kMaxCacheBlocks> blocks;

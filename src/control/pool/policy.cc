@@ -186,7 +186,8 @@ std::vector<Head> Policy::heads_concerned() const {
 
 bool Policy::drains(size_t device) const {
   const Setting duty = devices[device].duty;
-  return duty == Setting() ? (draining.value() >> device & 1) != 0 : duty.value() != raw(Duty::kServing);
+  return duty == Setting() ? (uint64_t{draining.value()} >> device & 1) != 0
+                           : duty.value() != raw(Duty::kServing);
 }
 
 DeviceTime Policy::suspension_end(size_t device) const {
@@ -222,6 +223,18 @@ uint32_t Policy::reserve_counter() {
 
 Setting Policy::successor(Setting current, uint8_t author, uint32_t value) const {
   return {counter_after(std::max(current.counter(), pool.counter_floor.counter())), author, value};
+}
+
+Policy pool_policy(const ControlHeader& header, const LaterDevices& later_devices) {
+  const ManagersBoard board = ManagersBoard::of(header);
+  Policy policy{board.policy, {}, board.default_quota, board.draining, {}, board.founded};
+  std::ranges::copy(later_devices, std::ranges::copy(board.devices, policy.devices.begin()).out);
+  return policy;
+}
+
+Address device_policy_at(const Layout& layout, size_t device) {
+  if (device >= kFirstDevices) return layout.later_devices.at(device - kFirstDevices);
+  return ManagersBoard::at(layout, offsetof(ManagersBoard, devices) + device * sizeof(DevicePolicy));
 }
 
 // D'Hondt's method. Largest remainders would let a part grow as the quota falls.

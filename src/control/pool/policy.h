@@ -63,12 +63,6 @@ struct PoolPolicy {
 // A removed device drains too, for the sake of those who have not heard.
 enum class Duty : uint8_t { kServing, kDraining, kRemoved };
 
-struct DevicePolicy {
-  Setting duty;
-  Setting suspended_until;  // the pool's, with the same counter, by this device's clock
-
-  bool operator==(const DevicePolicy&) const = default;
-};
 using DevicePolicies = std::array<DevicePolicy, kMaxDevices>;
 
 struct Policy {
@@ -122,17 +116,13 @@ struct ManagersBoard {
   Setting default_quota;
   uint64_t sharing;  // unused, but managers of 0.2.0 write it
   Setting draining;
-  DevicePolicies devices;
+  std::array<DevicePolicy, kFirstDevices> devices;
   uint64_t founded;
   uint64_t turns;  // how many requests have brought settings while the device admitted nobody
   uint64_t unused_too;
   uint64_t born;     // an order to fence with a counter up to this is older than the memory's hosts
   uint64_t watched;  // a manager::Silence::Vigil
   std::array<uint64_t, 34> unused_last;
-
-  bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
-  // All of the policy but the heads', the managers and the servers.
-  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded}; }
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));
@@ -143,6 +133,13 @@ struct ManagersBoard {
 };
 
 static_assert(offsetof(ControlHeader, managers) + sizeof(ManagersBoard) == Roll::kOffset);
+
+static_assert(offsetof(PoolPolicy, split) == ControlHeader::kSplit * sizeof(uint64_t));
+
+// All of the policy but the heads', the managers and the servers.
+Policy pool_policy(const ControlHeader& header, const LaterDevices& later_devices);
+// Where every device keeps that one's DevicePolicy.
+Address device_policy_at(const Layout& layout, size_t device);
 
 // The usual parts of `quota`, by device and in proportion to size, that add up to it.
 // No part grows when the quota falls or a device is added.

@@ -254,16 +254,17 @@ class Settlement {
     const Layout& layout = ports_[device].layout;
     const ControlHeader& header = copies_[device].heads.header;
     const ManagersBoard board = ManagersBoard::of(header);
-    const auto raising = [&](size_t offset, Setting held, Setting wanted) {
-      return Cas{ManagersBoard::at(layout, offset), held.bits(), std::max(held, wanted).bits()};
+    const auto raising = [](Address address, Setting held, Setting wanted) {
+      return Cas{address, held.bits(), std::max(held, wanted).bits()};
     };
-    std::vector<Cas> chain{kChainMark,
-                           raising(offsetof(ManagersBoard, devices) + device * sizeof(DevicePolicy) +
-                                       offsetof(DevicePolicy, duty),
-                                   board.devices[device].duty, policy_.devices[device].duty),
-                           raising(offsetof(ManagersBoard, draining), board.draining, policy_.draining),
-                           {layout.header.start + offsetof(ControlHeader, admitting), header.admitting,
-                            policy_.drains(device) ? ControlHeader::kDraining : ControlHeader::kServing}};
+    std::vector<Cas> chain{
+        kChainMark,
+        raising(device_policy_at(layout, device) + offsetof(DevicePolicy, duty),
+                copies_[device].heads.pool_policy().devices[device].duty, policy_.devices[device].duty),
+        raising(ManagersBoard::at(layout, offsetof(ManagersBoard, draining)), board.draining,
+                policy_.draining),
+        {layout.header.start + offsetof(ControlHeader, admitting), header.admitting,
+         policy_.drains(device) ? ControlHeader::kDraining : ControlHeader::kServing}};
     if (std::ranges::equal(chain, chain, {}, &Cas::expect, &Cas::desired)) chain.clear();
     return chain;
   }
@@ -282,7 +283,14 @@ class Settlement {
     };
     raise_words(offsetof(ManagersBoard, default_quota), policy_.default_quota);
     raise_words(offsetof(ManagersBoard, draining), policy_.draining);
-    raise_words(offsetof(ManagersBoard, devices), policy_.devices);
+    const DevicePolicies devices = copy.heads.pool_policy().devices;
+    for (size_t each = 0; each < kMaxDevices; ++each) {
+      const Address at = device_policy_at(layout, each);
+      const auto [duty, suspended_until] = policy_.devices[each];
+      raise_to(writes, at + offsetof(DevicePolicy, duty), devices[each].duty, duty);
+      raise_to(writes, at + offsetof(DevicePolicy, suspended_until), devices[each].suspended_until,
+               suspended_until);
+    }
     raise_words(offsetof(ManagersBoard, policy), policy_.pool);
     std::ranges::copy(bans_missing(layout, copy, policy_), std::back_inserter(writes));
     for (const auto& [head, wanted] : policy_.heads) {
@@ -369,7 +377,7 @@ Credential for_memory(Credential credential, DeviceId id) {
 }  // namespace
 
 Policy Replica::policy() const {
-  Policy policy = ManagersBoard::of(heads.header).pool_policy();
+  Policy policy = heads.pool_policy();
   policy.managers = Roll::of(heads.header).managers;
   policy.servers = servers;
   for (size_t head = 0; head < records.size(); ++head) {
@@ -382,13 +390,14 @@ Policy Replica::policy() const {
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
 Task<Replica> read_replica(Channel& channel, const Layout& layout) {
-  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader)},
+  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlFront)},
                                      {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)},
                                      {layout.servers.start, sizeof(Replica::servers)}}};
   // What the header says of the records must have held before they were read.
-  const auto standing = [](const ControlHeader& header) {
-    const ManagersBoard board = ManagersBoard::of(header);
-    return std::tuple(header.admitting != 0, board.pool_policy(), board.turns, Roll::of(header).managers);
+  const auto standing = [](const auto& seen) {
+    const ControlHeader& header = seen.header;
+    return std::tuple(header.admitting != 0, pool_policy(header, seen.later_devices),
+                      ManagersBoard::of(header).turns, Roll::of(header).managers);
   };
   for (bool has_names = channel.features().has(Feature::kQuorum);;) {
     Future<Reply> policy = channel.load(std::span(ranges).first(has_names ? 3 : 2));
@@ -397,13 +406,13 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout) {
     const Reply reply = co_await policy;
     if (!reply.ok()) copy.heads = Heads{reply.status};
     if (!copy.ok()) co_return copy;
-    const auto header = read_as<ControlHeader>(reply.payload);
-    const ByteView rest = ByteView(reply.payload).subspan(sizeof header);
-    copy.roll = Roll::of(header);
+    const auto front = read_as<ControlFront>(reply.payload);
+    const ByteView rest = ByteView(reply.payload).subspan(sizeof front);
+    copy.roll = Roll::of(front.header);
     if (copy.roll.server != ServerName{} && !std::exchange(has_names, true)) continue;
     copy.records = read_all<PolicyRecord>(rest.first(ranges[1].length));
     if (has_names) copy.servers = read_as<decltype(copy.servers)>(rest.subspan(ranges[1].length));
-    if (standing(header) == standing(copy.heads.header)) co_return copy;
+    if (standing(front) == standing(copy.heads)) co_return copy;
   }
 }
 

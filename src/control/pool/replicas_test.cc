@@ -167,5 +167,31 @@ TEST_F(NewMemory, ALiftedBanFencesNoLaterIncarnation) {
   }
 }
 
+TEST(ManyDevices, EachKeepsThePolicyOfAllAndShutsOutPartiesThatKnowSixteen) {
+  TestPool pool;
+  for (size_t device = 0; device < 34; ++device) pool.add(8);
+  const Identity manager{.role = Role::kManager};
+  const device::Hail old{.features = kOwnFeatures.without(Feature::kManyDevices)};
+  device::Device& first = *pool.rigs[0].device;
+  const device::Client connected{
+      &first, first.admit({}, manager, device::kStart, old).session, {}, device::kStart};
+  const Range word{pool.rigs[0].layout.header.start, sizeof(uint64_t)};
+  ASSERT_EQ(connected.send(Op::kLoad, bytes_of(word)).status(), Status::kOk);
+
+  Replicas replicas(pool, Key(), kOperator);
+  replicas.extend(pool.sites);
+  Policy policy{.draining = {1, 8, 1}};
+  policy.devices[33] = {{2, 8, raw(Duty::kDraining)}, {3, 8, 4}};
+  policy.devices[16].suspended_until = policy.devices[63].suspended_until = {3, 8, 5};
+  const DevicePolicies wanted = policy.devices;
+  for (size_t device = 0; const Replica& copy : pool.run(replicas.settle(policy))) {
+    EXPECT_EQ(copy.policy().devices, wanted);
+    EXPECT_EQ(copy.heads.header.is_draining(), device == 0 || device == 33) << device;
+    ++device;
+  }
+  EXPECT_EQ(connected.send(Op::kLoad, bytes_of(word)).status(), Status::kReplaced);
+  EXPECT_EQ(first.admit({}, manager, device::kStart, old).status, Status::kBadVersion);
+}
+
 }  // namespace
 }  // namespace tenure::control

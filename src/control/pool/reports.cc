@@ -25,6 +25,7 @@ DeviceReport parse_report(const Reply& reply) {
     report.roots = json.value("roots", report.roots);
     report.on_root_key = json.value("on_root_key", report.on_root_key);
     json.at("on_next_key").get_to(report.on_next_key);
+    if (json.contains("narrow")) json.at("narrow").get_to(report.narrow.emplace());
     return report;
   } catch (const Json::exception&) {
     return {};

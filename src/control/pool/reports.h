@@ -26,6 +26,8 @@ struct DeviceReport {
   // The agents and managers whose latest connection for beats or polls had a key from the one or the other.
   std::set<std::pair<Role, Head>> on_root_key;
   std::set<std::pair<Role, Head>> on_next_key;
+  // The connected parties that can use only 16 devices. Nothing, if the device itself is such a one.
+  std::optional<std::set<std::pair<Role, Head>>> narrow;
 
   Duration managers_silence() const;  // since any of them was heard
 };

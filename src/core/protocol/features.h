@@ -12,6 +12,7 @@ enum class Feature : uint8_t {
   kSweep = 1,
   kQuorum = 2,        // the annex has the servers' names
   kWitnesses = 3,     // an agent shows the counts of its workers that have ended
+  kManyDevices = 5,   // the party can use a pool of more than 16
   kFenceWorkers = 9,  // see Fence::workers_only
 };
 
@@ -35,6 +36,7 @@ inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kSweep)
                                              .with(Feature::kFenceWorkers)
                                              .with(Feature::kQuorum)
+                                             .with(Feature::kManyDevices)
                                              .with(Feature::kWitnesses);
 
 }  // namespace tenure

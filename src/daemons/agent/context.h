@@ -23,10 +23,9 @@ struct AgentContext {
   // The latest from each device. It outlives the channels, as when the device is restored at another address.
   std::array<ProgressMark, kMaxDevices> marks{};
 
-  void note_removals(const ControlHeader& header) {
-    const auto board = control::ManagersBoard::of(header);
+  void note_removals(const control::Policy& policy) {
     for (size_t device = 0; device < kMaxDevices; ++device) {
-      if (board.removes(device)) removed.set(device);
+      if (policy.removes(device)) removed.set(device);
     }
   }
 

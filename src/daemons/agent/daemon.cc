@@ -163,7 +163,10 @@ Daemon::Peer* Daemon::peer_of(Use use) {
 
 void Daemon::grant(Use use, const Grant& grant) {
   const Peer* peer = peer_of(use);
-  if (peer != nullptr && !post(peer->socket, "grant", encode_grant(grant))) hang_up(peer->socket);
+  if (peer == nullptr) return;
+  // A library that cannot use so many devices is told so when it joins again.
+  if (grant.devices.size() > peer->most_devices || !post(peer->socket, "grant", encode_grant(grant)))
+    hang_up(peer->socket);
 }
 
 // A worker of any version answers a question, whatever its topic.
@@ -258,6 +261,7 @@ void Daemon::deliver(Peer& peer, Letter letter) {
 
 void Daemon::handle(Peer& peer, Letter& letter) {
   Json& fields = letter.fields;
+  peer.most_devices = fields.value("most_devices", peer.most_devices);
   if (letter.version > kMessageVersion) {
     refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
   } else if (letter.type == "join" && fields.value("head", head_) != head_) {
@@ -265,6 +269,11 @@ void Daemon::handle(Peer& peer, Letter& letter) {
            fmt::format(
                "the agent at {} is now that of head {}; start this worker's own there, or restart the worker",
                socket_.string(), raw(head_)),
+           true);
+  } else if (letter.type == "join" && agent_.sites().size() > peer.most_devices) {
+    refuse(peer.socket,
+           fmt::format("the pool has {} devices, and this library can use {} at most; upgrade the library",
+                       agent_.sites().size(), peer.most_devices),
            true);
   } else if (letter.type == "join" && !peer.joined) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),

@@ -37,6 +37,7 @@ class Daemon : private AgentEnvironment {
     std::unique_ptr<net::Loop::Watch> watch;
     Use use{};
     bool joined = false;
+    size_t most_devices = kFirstDevices;                      // that its library can use
     std::map<uint64_t, std::function<void(Json)>> questions;  // that it has not answered, by id
     Task<> reading;                                           // of a large message
     Task<> query;                                             // its own

@@ -170,7 +170,7 @@ Task<> DeviceAgent::beat_at(control::Site site, Attachment attachment) {
 Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& hasty) {
   const uint64_t head = raw(context_.options.head);
   const std::array<Range, 3> ranges{
-      {{layout_.header.start, sizeof(ControlHeader)},
+      {{layout_.header.start, sizeof(ControlFront)},
        {layout_.policy.at(head) + offsetof(PolicyRecord, banned), sizeof(Setting)},
        {layout_.heads.at(head), sizeof(HeadRecord)}}};
   const Answer first = co_await load_either_way(patient, hasty, ranges);
@@ -182,19 +182,21 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
     co_return Look{reply.status};
   }
   struct Seen {
-    ControlHeader header;
+    ControlFront front;
     Setting banned;
     HeadRecord record;
   };
   const auto seen = read_as<Seen>(reply.payload);
   const Look look{Status::kOk, channel.device().id, seen.record};
-  context_.note_removals(seen.header);  // a banned host has no incarnation that would look
+  const ControlHeader& header = seen.front.header;
+  const control::Policy policy = control::pool_policy(header, seen.front.later_devices);
+  context_.note_removals(policy);  // a banned host has no incarnation that would look
 
   State next = context_.state;
   Attachment& attachment = next.attachments.at(index_);
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
-  if (ours || obstacle_in(seen.header) == Status::kOk) attachment.site = site_;
+  if (ours || obstacle_in(header) == Status::kOk) attachment.site = site_;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
   if (!context_.commit(next)) co_return Look{kUnsaved};
   const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();
@@ -208,11 +210,10 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
                                               : static_cast<FenceCause>(look.record.cause);
   }
   // The device checks these two as well. Looking first keeps its log of rejections for real trouble.
-  if (obstacle_in(seen.header) != Status::kOk) co_return Look{Status::kNotReady};
+  if (obstacle_in(header) != Status::kOk) co_return Look{Status::kNotReady};
   if (seen.banned.value() != 0) co_return Look{Status::kBanned};
   // An agent that starts from an older run folder takes its own host's incarnation for a rival's, but nobody
   // beats for that. It fences it as a manager would.
-  const control::Policy policy = control::ManagersBoard::of(seen.header).pool_policy();
   const Duration silence = has_rival ? watch_rival(look.record) : 0s;
   if (!has_attached_ && silence >= policy.pool.silence() && reply.now >= policy.suspension_end(raw(index_))) {
     const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,

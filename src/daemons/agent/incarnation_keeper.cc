@@ -103,13 +103,11 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 
 // No manager watches a device that has been removed, so neither a ban nor a fence would reach it.
 Task<> IncarnationKeeper::read_header() {
-  const std::array<Range, 2> ranges{
-      {{layout_.header.start, sizeof(ControlHeader)}, {layout_.capacity.start, sizeof(Capacity)}}};
   for (;;) {
-    const Reply reply = co_await bulk_.load(ranges);
+    const Reply reply = co_await bulk_.load(layout_.header.start, sizeof(ControlFront));
     if (reply.ok()) {
-      context_.note_removals(read_as<ControlHeader>(reply.payload));
-      const auto capacity = read_as<Capacity>(ByteView(reply.payload).subspan(sizeof(ControlHeader)));
+      const auto [header, backing, capacity, later_devices] = read_as<ControlFront>(reply.payload);
+      context_.note_removals(control::pool_policy(header, later_devices));
       if (std::exchange(unbacked_, capacity.unbacked) != capacity.unbacked) context_.grants_due.notify();
     }
     co_await sleep(context_.runtime, context_.until_tick(kHeaderLook));

@@ -77,7 +77,7 @@ TEST_F(ManagerTest, RoundsThatASlowLinkCutsShortLeaveNoBacklog) {
   const DeviceTime cleared = device::kStart + pool.now().time_since_epoch();
   pool.pass(3s);
   device::Rig& home = pool.rigs[home_of(kHead, 2)];
-  EXPECT_GT(home.manager.read<Figures>(home.layout.figures.at(raw(kHead))).polled, cleared);
+  EXPECT_GT(home.manager.read<NarrowFigures>(home.layout.figures.at(raw(kHead))).polled, cleared);
 }
 
 TEST_F(ManagerTest, FencesASilentHostAndFreesItsBlocksWhileAnotherDeviceIsAway) {
@@ -182,7 +182,7 @@ TEST_F(ManagerTest, FiguresAlsoGoToTheHomeOfAHostThatLacksTheLatestDevice) {
   ASSERT_TRUE(set_quota(90).complete());
   pool.pass(1s);
   const device::Rig& home = pool.rigs[home_of(kHead, 2)];
-  EXPECT_EQ(home.manager.read<Figures>(home.layout.figures.at(raw(kHead))).quota, 90);
+  EXPECT_EQ(home.manager.read<NarrowFigures>(home.layout.figures.at(raw(kHead))).quota, 90);
 }
 
 TEST_F(ManagerTest, AHostOverItsQuotaCannotClaimAgainWhatItReleases) {

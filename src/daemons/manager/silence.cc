@@ -39,7 +39,7 @@ void Silence::start_over() {
 
 std::vector<Fence> Silence::observe(const control::Heads& poll) {
   const auto board = control::ManagersBoard::of(poll.header);
-  const control::Policy stored = board.pool_policy();
+  const control::Policy stored = poll.pool_policy();
   const control::PoolPolicy& policy = stored.pool;
   const DeviceTime suspended_until = stored.suspension_end(raw(index_));
   if (std::exchange(device_, poll.id) != poll.id || poll.now < suspended_until) heads_.clear();

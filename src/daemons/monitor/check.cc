@@ -69,7 +69,7 @@ class LeakSearch {
       if (!is_reached(device)) continue;
       heads_[device] = co_await control::read_heads(ports_[device].reader, ports_[device].layout);
       note(device, heads_[device].status);
-      const control::Policy policy = control::ManagersBoard::of(heads_[device].header).pool_policy();
+      const control::Policy policy = heads_[device].pool_policy();
       for (const DeviceIndex lacking : policy.unlisted(ports_.size()))
         findings_.unreached[lacking] = Status::kBroken;
     }

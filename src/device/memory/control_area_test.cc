@@ -89,12 +89,12 @@ TEST_F(ControlAreaTest, AWorkerStoresOnlyItsOwnRecordAndTheDeviceDatesIt) {
 
 TEST_F(ControlAreaTest, OnlyManagersStoreFigures) {
   const Address last = layout.figures.at(kMaxHeads - 1);
-  EXPECT_EQ(alice.read<Figures>(last).leave, 0);
-  EXPECT_EQ(alice.send_store(layout.figures.at(0), bytes_of(Figures{})).status(), kDenied);
-  EXPECT_EQ(manager.send_store(last + 8, bytes_of(Figures{})).status(), kDenied);
+  EXPECT_EQ(alice.read<NarrowFigures>(last).leave, 0);
+  EXPECT_EQ(alice.send_store(layout.figures.at(0), bytes_of(NarrowFigures{})).status(), kDenied);
+  EXPECT_EQ(manager.send_store(last + 8, bytes_of(NarrowFigures{})).status(), kDenied);
   EXPECT_EQ(manager.store(Address{raw(layout.annex_end()) - 4}, uint64_t{0}), kBadRequest);
-  ASSERT_EQ(manager.send_store(last, bytes_of(Figures{.leave = 5})).status(), kOk);
-  EXPECT_EQ(alice.read<Figures>(last).leave, 5);
+  ASSERT_EQ(manager.send_store(last, bytes_of(NarrowFigures{.leave = 5})).status(), kOk);
+  EXPECT_EQ(alice.read<NarrowFigures>(last).leave, 5);
 }
 
 TEST_F(ControlAreaTest, StoreThatStraysPastItsOwnFieldsLandsNoByte) {

@@ -46,6 +46,7 @@ class Gate {
   }
   bool has_lost_answers(const Identity& worker, const Greeting& greeting) const;
   bool has_lost(const Identity& agent, const Testimony& testimony) const;
+  bool is_outgrown(Features features) const;
   bool awaits_agent(const Identity& who) const;
 
   Memory& memory_;

@@ -75,7 +75,8 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (caller.is_manager()) {
     return in_header(offsetof(ControlHeader, wanted), sizeof(ControlHeader)) ||
            within(layout.requests.start, layout.requests.end()) ||
-           within(layout.figures.start, layout.figures.end());
+           within(layout.figures.start, layout.figures.end()) ||
+           within(layout.wide_figures.start, layout.wide_figures.end());
   }
   if (in_header(offsetof(ControlHeader, wanted), offsetof(ControlHeader, managers)) ||
       in_header(offsetof(ControlHeader, looked), offsetof(ControlHeader, in_doubt_until))) {
@@ -102,7 +103,8 @@ bool may_swap(const Caller& caller, const Layout& layout, Address address, uint6
               Incarnation fenced_through) {
   if (!caller.is_live()) return false;
   if (address == layout.header.start + offsetof(ControlHeader, admitting)) return caller.is_manager();
-  if (layout.policy.contains(address) || layout.servers.contains(address))
+  if (layout.policy.contains(address) || layout.later_devices.contains(address) ||
+      layout.servers.contains(address))
     return caller.is_manager() && to >= from;
   if (layout.offers.contains(address)) {
     const auto inbox = static_cast<Head>(layout.offers.index_of(address) / kOffersPerHead);

@@ -194,7 +194,8 @@ Memory::Memory(const DeviceOptions& options)
     need(allocate_heads(0, superblock().heads_backed));
     if (superblock().format.version == 1) put(superblock().upgrade_next, 1);
   }
-  need(allocate_file(control_offset(layout_.servers.start), kPageBytes));
+  need(allocate_file(control_offset(layout_.servers.start),
+                     raw(layout_.annex_end()) - raw(layout_.servers.start)));
   put(superblock().format.version, kMemoryVersion);
   prepare(options);
   tail_ = {file_, {plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset}};

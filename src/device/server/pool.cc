@@ -57,7 +57,8 @@ Pool::Pool(const PoolOptions& options)
       memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
-                [this] { return problem(); }, settle_roots(options.server)},
+                [this] { return problem(); }, settle_roots(options.server),
+                [this] { return server_.lacking(Feature::kManyDevices); }},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }) {
   options.before_serving(*this);

@@ -11,6 +11,7 @@
 
 #include "core/base/mutex.h"
 #include "core/base/system.h"
+#include "core/protocol/features.h"
 #include "device/server/limits.h"
 
 namespace tenure::server {
@@ -21,7 +22,7 @@ class Roster {
   // A connection's place. Destroy it before its socket is closed.
   class Entry {
    public:
-    Entry(Roster& roster, const Identity& who, const Fd& socket);
+    Entry(Roster& roster, const Identity& who, Features features, const Fd& socket);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
@@ -32,11 +33,14 @@ class Roster {
 
     Roster& roster_;
     const Identity who_;
+    const Features features_;
     const int socket_;
   };
 
   Roster(size_t most_each, size_t most) : most_each_(most_each), most_(most) {}
 
+  // Those with a connection that lacks the feature.
+  std::vector<std::pair<Role, Head>> lacking(Feature feature) const;
   uint64_t evictions() const;
   bool was_full_within(Duration time) const;
 

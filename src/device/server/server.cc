@@ -66,7 +66,8 @@ Server::Parts::Parts(ServerOptions given)
 }
 
 void Server::Parts::assign(Arrival arrival) {
-  arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.pipe->socket());
+  arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.session.features,
+                                                  arrival.pipe->socket());
   const auto rank = [&](const Lane& lane) {
     return std::pair(lane.purpose() != arrival.session.identity.purpose, lane.connections());
   };
@@ -112,6 +113,10 @@ Endpoint Server::endpoint() const {
 }
 
 void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
+
+std::vector<std::pair<Role, Head>> Server::lacking(Feature feature) const {
+  return parts_->roster.lacking(feature);
+}
 
 bool Server::is_crowded() const { return parts_->roster.was_full_within(10s); }
 

@@ -65,6 +65,8 @@ class Server {
   ServerCounters counters() const;
   // Whether it has lately had more connections than it can keep. Safe from any thread.
   bool is_crowded() const;
+  // The parties with a connection that lacks the feature.
+  std::vector<std::pair<Role, Head>> lacking(Feature feature) const;
 
  private:
   struct Parts;

@@ -111,6 +111,7 @@ std::string Service::report(DeviceTime now) {
                        {"problem", options_.problem()},
                        {"memory_lost_at_ns", lost_at ? Json(lost_at->time_since_epoch().count()) : Json()},
                        {"roots", options_.roots},
+                       {"narrow", options_.narrow()},
                        {"on_root_key", on_root_key_},
                        {"on_next_key", on_next_key_},
                        {"notices", std::move(notices)}};

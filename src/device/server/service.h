@@ -20,6 +20,10 @@ class Service {
     std::function<void(Head)> ring;
     std::function<std::string()> problem;  // what is wrong with this device; empty if nothing is
     std::vector<uint64_t> roots;           // the fingerprints of its root key, and of the next if it has one
+    // The connected parties that can use only 16 devices.
+    std::function<std::vector<std::pair<Role, Head>>()> narrow = [] {
+      return std::vector<std::pair<Role, Head>>();
+    };
   };
 
   Service(ServerOptions options, DeviceTime now);

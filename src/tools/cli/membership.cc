@@ -1,5 +1,5 @@
 // `tenure host add|replace|drain|remove` and `tenure device add`: changes to a pool while it runs.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -270,6 +270,27 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   return member.conclude();
 }
 
+// The devices would shut those programs out, and their claims would be lost.
+void refuse_to_outgrow_a_program(Console& console) {
+  const auto reports = console.loop.run(control::read_reports(console.view.services));
+  std::set<std::string> names;
+  for (size_t device = 0; device < reports.size(); ++device) {
+    const auto& narrow = reports[device].narrow;
+    if (!narrow && !reports[device].version.empty()) names.insert(fmt::format("device {}", device));
+    if (!narrow) continue;
+    for (const auto& [role, head] : *narrow) {
+      if (role != Role::kManager) {
+        names.insert(fmt::format("{} of head {}", role == Role::kAgent ? "the agent" : "workers", raw(head)));
+      } else if (head != kOperator) {
+        names.insert(fmt::format("manager {}", raw(head)));
+      }
+    }
+  }
+  if (names.empty()) return;
+  throw std::runtime_error(fmt::format("programs of 0.4.0 cannot use more than {} devices; first upgrade {}",
+                                       kFirstDevices, fmt::join(names, ", ")));
+}
+
 int add_device(const Common& common, const MembershipFlags& flags) {
   const BlockCount blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
   cluster::Editor editor(common.dir);
@@ -283,6 +304,7 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   if (!status.policy.pool.fits(index)) {
     refuse_old_folder(config.dir, "the pool has more devices than cluster.toml lists");
   }
+  if (index == kFirstDevices) refuse_to_outgrow_a_program(console);
   editor.commit(text);
   const cluster::DeviceConfig& device = config.devices[index];
   const std::string machine = cluster::machine_of(device);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "client/worker/testing.h"
+#include "core/protocol/stored_figures.h"
 
 namespace tenure::worker {
 namespace {
@@ -12,7 +13,8 @@ TEST(QuotaWait, AQuotaThatNoDeviceConfirmsIsNoGroundForARefusal) {
   core.update(grant_on_new_devices(pool, 1, 1000));
   Figures figures{.polled = device::kStart, .quota = 10, .counted = 1, .cause = Figures::Cause::kQuota};
   figures.shares[0] = 10;
-  pool.rigs[0].manager.send_store(pool.rigs[0].layout.figures.at(0), bytes_of(figures));
+  pool.rigs[0].manager.send_store(pool.rigs[0].layout.figures.at(0),
+                                  encode_figures(figures, pool.rigs.size()));
   pool.pass(50ms);
 
   std::string answer;

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/worker/testing.h"
+#include "core/protocol/stored_figures.h"
 
 namespace tenure::worker {
 namespace {
@@ -66,7 +67,7 @@ class Cache {
         set_part(rig, rig.record(0).owned + (device++ == place ? left : 0));
         rig.manager.send_store(
             control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended)), bytes_of(now));
-        rig.manager.send_store(rig.layout.figures.at(0), bytes_of(figures));
+        rig.manager.send_store(rig.layout.figures.at(0), encode_figures(figures, pool.rigs.size()));
       }
     }
   }

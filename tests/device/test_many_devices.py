@@ -1,0 +1,87 @@
+"""A pool of more than 16 devices."""
+
+import sys
+
+import pytest
+
+import tenure
+from harness import is_kept, kept_claim, run, wait_until
+from releases import build, programs_of
+
+BLOCKS = 512  # of each device
+
+
+def configured(configure, devices, **options):
+    cluster = configure(devices=devices, size=f"{devices}GiB", **options)
+    for index in range(devices):
+        cluster.set_config("device", index, log_size="4MiB")
+    return cluster
+
+
+def connect_to_all(cluster, head):
+    worker = cluster.connect(head)
+    wait_until(lambda: all(worker.incarnations))
+    return worker
+
+
+def test_a_late_device_is_drained_and_removed_and_stays_so(configure):
+    cluster = configured(configure, 34).up()
+    worker = connect_to_all(cluster, 0)
+    cluster.tenure("device", "drain", 33)
+    claims = [worker.claim(BLOCKS) for _ in range(33)]
+    assert {claim.blocks[0] // BLOCKS for claim in claims} == set(range(33))
+    with pytest.raises(tenure.Refused):
+        worker.claim(1)
+    cluster.tenure("device", "remove", 33)
+    assert [each["state"] for each in cluster.status()["devices"]] == ["serving"] * 33 + ["removed"]
+    assert all(claim.release() for claim in claims)
+    cluster.audit()
+
+
+def test_a_full_pool_is_shared_with_a_newcomer(configure):
+    cluster = configured(configure, 34).start()
+    workers = [connect_to_all(cluster, head) for head in (0, 1)]
+    caches = [[workers[0].claim(64) for _ in range(34 * BLOCKS // 64)], []]
+
+    def is_even():
+        for worker, cache in zip(workers * 10, caches * 10, strict=True):
+            try:
+                cache.append(worker.claim(64, evict=lambda cache=cache: cache.pop(0) if cache else None))
+            except tenure.Refused:
+                continue
+        return len(caches[1]) >= 0.9 * len(caches[0])
+
+    wait_until(is_even)
+    cluster.audit()
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_a_pool_outgrows_the_previous_release_only_once_none_of_its_programs_runs(configure, tmp_path):
+    previous = build()
+    cluster = configured(configure, 16).up()
+    kept = kept_claim(cluster.connect(0))
+    with programs_of(previous):
+        old = cluster.spawn_worker(1)
+    assert old.claim(1)
+    refused = cluster.tenure("device", "add", "--size=1GiB", check=False)
+    assert "first upgrade workers of head 1" in refused.stderr
+    assert len(cluster.status()["devices"]) == 16
+
+    sixteen = (cluster.dir / "cluster.toml").read_text()
+    old.kill()
+    wait_until(lambda: cluster.host(1)["blocks"] == 0)
+    cluster.tenure("device", "add", "--size=1GiB")
+    assert cluster.status()["total"] == 17 * BLOCKS
+    assert is_kept(kept)
+
+    stale = tmp_path / "stale"
+    stale.mkdir()
+    (stale / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{sixteen}')
+    (stale / "keys").symlink_to(cluster.dir / "keys")
+    said = run(previous / "bin" / "tenure", "status", "--dir", stale, check=False)
+    assert said.returncode != 0
+    assert "upgrade the older one" in said.stdout + said.stderr
+    with programs_of(previous):
+        said = run(sys.executable, "-c", f"import tenure; tenure.connect('{stale}', head=1)", check=False)
+    assert "16 at most; upgrade the library" in said.stderr
