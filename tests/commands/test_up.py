@@ -268,7 +268,7 @@ def test_each_place_can_be_set_apart(configure, tmp_path):
         ("--hosts", "0", "1 to 1024 hosts"),
         ("--hosts", "-1", "not a whole number"),
         ("--hosts", "99999999999", "too large"),
-        ("--devices", "17", "1 to 16 devices"),
+        ("--devices", "65", "1 to 64 devices"),
         ("--managers", "9", "1 to 8 managers"),
         ("--size", "129TiB", "128 TiB"),
         ("--size", "8", "less than one 2 MiB block"),

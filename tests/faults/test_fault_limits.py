@@ -36,21 +36,22 @@ def test_32_workers_of_the_last_head_reach_the_last_block_of_128_tib(configure, 
     load.finish_unharmed()
 
 
-def test_16_devices_are_one_pool(configure, transport):
-    cluster = configure(transport=transport, devices=16, size="16GiB")
-    for index in range(16):
+@pytest.mark.parametrize("devices", [16, 64])
+def test_many_devices_are_one_pool(configure, transport, devices):
+    cluster = configure(transport=transport, devices=devices, size=f"{devices}GiB")
+    for index in range(devices):
         cluster.set_config("device", index, log_size="4MiB")
     worker = cluster.start().connect(0)
     wait_until(lambda: all(worker.incarnations))
-    claims = [worker.claim(512) for _ in range(16)]
-    assert sorted(block for claim in claims for block in claim.blocks) == list(range(16 * 512))
+    claims = [worker.claim(512) for _ in range(devices)]
+    assert sorted(block for claim in claims for block in claim.blocks) == list(range(devices * 512))
     worker.close()
     settles_at(cluster, 0)
     cluster.audit()
 
 
 @pytest.mark.parametrize(
-    ("flag", "limit"), [("--hosts=1025", "1024"), ("--devices=17", "16"), ("--size=131073GiB", "128 TiB")]
+    ("flag", "limit"), [("--hosts=1025", "1024"), ("--devices=65", "64"), ("--size=131073GiB", "128 TiB")]
 )
 def test_one_more_is_refused_with_the_limit(tmp_path, flag, limit):
     done = run(TENURE, "up", "--configure-only", "--dir", tmp_path / "pool", flag, check=False)

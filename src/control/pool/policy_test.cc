@@ -131,7 +131,7 @@ TEST(Policy, RefusesWhatNoCommandWouldSet) {
   EXPECT_TRUE(parse_policy(file("banned", 8, 1, true)).bans(Head{0}));
   for (const std::string& text :
        {file("silence_ms", 8, 10, false), file("silence_ms", 8, UINT32_MAX, false),
-        file("split", 0, 17, false), file("silence", 8, 10'000, false), file("fence", 0, 0, true),
+        file("split", 0, 65, false), file("silence", 8, 10'000, false), file("fence", 0, 0, true),
         file("baned", 8, 1, true), file("quota", 8, 1 << 30, true)}) {
     EXPECT_THROW(parse_policy(text), std::runtime_error) << text;
   }

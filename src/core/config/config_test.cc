@@ -223,7 +223,7 @@ TEST(Local, SplitsThePoolInWholeSegments) {
   EXPECT_THAT(split_pool(2048 + 7, 3), testing::ElementsAre(1024, 512, 512 + 7));
   EXPECT_THAT(split_pool(5, 3), testing::ElementsAre(2, 2, 1));
   EXPECT_THAT([] { split_pool(2, 3); }, complains("3 devices need"));
-  EXPECT_THAT([] { split_pool(100, 17); }, complains("1 to 16 devices"));
+  EXPECT_THAT([] { split_pool(100, 65); }, complains("1 to 64 devices"));
 }
 
 // 200 and 2,000 random ports of 27,000 would all but surely meet.
