@@ -288,7 +288,7 @@ void Faults::cut(Machine machine, DeviceIndex device, uint64_t ways, Time end) {
 }
 
 void Faults::add_device() {
-  if (world_.servers.size() == World::kMostDevices) return;
+  if (world_.servers.size() == world_.most_devices) return;
   world_.add_device();
   world_.devices_changed = true;
   cast_.admin.count_copies();

@@ -26,8 +26,9 @@ Plot draw_plot(Chance& chance) {
 
 class Scenario : Stage {
  public:
-  Scenario(Scheduler& on, Plot plot)
-      : Stage(on, plot == Plot::kBlackout || plot == Plot::kStalls ? kRack : on.chance.between(1, 4)),
+  Scenario(Scheduler& on, Plot plot, bool many_devices)
+      : Stage(on, plot == Plot::kBlackout || plot == Plot::kStalls ? kRack : on.chance.between(1, 4),
+              many_devices),
         plot_(plot),
         faults_(world, cast),
         refusals_(world, cast) {}
@@ -268,8 +269,8 @@ class Scenario : Stage {
 
 }  // namespace
 
-void run_scenario(Scheduler& scheduler, bool only_full_pool) {
-  Scenario(scheduler, only_full_pool ? Plot::kFullPool : draw_plot(scheduler.chance)).run();
+void run_scenario(Scheduler& scheduler, bool only_full_pool, bool many_devices) {
+  Scenario(scheduler, only_full_pool ? Plot::kFullPool : draw_plot(scheduler.chance), many_devices).run();
 }
 
 }  // namespace tenure::sim

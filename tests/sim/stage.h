@@ -8,8 +8,8 @@ namespace tenure::sim {
 inline constexpr Duration kSettling = 10s;  // promises 4, 5 and 9
 
 struct Stage {
-  Stage(Scheduler& on, unsigned heads)
-      : scheduler(on), chance(on.chance), world(on, heads), cast(world, chance.between(1, 3)) {}
+  Stage(Scheduler& on, unsigned heads, bool many_devices)
+      : scheduler(on), chance(on.chance), world(on, heads, many_devices), cast(world, chance.between(1, 3)) {}
 
   // Fails, in the name of that promise, if a block is neither free nor held.
   void census(unsigned promise);

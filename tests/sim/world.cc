@@ -18,16 +18,19 @@ BlockCount device_size(Chance& chance, bool caching) {
 
 }  // namespace
 
-World::World(Scheduler& on, unsigned head_count)
+World::World(Scheduler& on, unsigned head_count, bool many_devices)
     : scheduler(on),
       chance(on.chance),
       root{1},
       alibis(on),
       network(on),
       heads(head_count),
+      most_devices(many_devices ? kMaxDevices : 3),
       trading(chance.one_in(2)),
       caching(chance.one_in(5)) {
-  for (uint64_t left = chance.one_in(2) ? 1 : chance.between(2, kMostDevices); left > 0; --left) add_device();
+  const auto few = [this] { return chance.one_in(2) ? 1 : chance.between(2, most_devices); };
+  const auto many = [this] { return chance.one_in(8) ? most_devices : chance.between(5, kFirstDevices + 4); };
+  for (uint64_t left = many_devices ? many() : few(); left > 0; --left) add_device();
 }
 
 void World::add_device() {

@@ -36,10 +36,8 @@ struct Refusal {
 
 class World {
  public:
-  static constexpr size_t kMostDevices = 3;
-
   // The seed decides the devices' number and sizes.
-  World(Scheduler& on, unsigned head_count);
+  World(Scheduler& on, unsigned head_count, bool many_devices);
 
   Time now() const { return scheduler.now(); }
   bool calm() const { return now() >= calm_at; }
@@ -82,6 +80,7 @@ class World {
   BlockCount blocks = 0;         // that memory backs
   bool devices_changed = false;  // one was wiped, added or removed, so not all may have had each order
   const unsigned heads;
+  const size_t most_devices;
   const bool trading;  // whether there are hand-overs and extents
   const bool caching;  // whether workers are mostly caches, which fill the pool and then take with `evict`
   std::map<std::string, Parcel> parcels;
