@@ -3,19 +3,13 @@
 #include <algorithm>
 
 namespace tenure::worker {
-namespace {
-
-// A store of megabytes may queue behind other hosts' stores, with nothing wrong.
-constexpr Duration kBulkPatience = 3s;
-
-}  // namespace
 
 DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
     : TableSession(runtime, ticket),
-      bulk_(runtime, ticket.endpoint, credential().for_purpose(Purpose::kBulk), kBulkPatience),
+      bulk_(runtime, ticket.endpoint, credential(), claims()),
       mine_(ticket.blocks / 8 + sizeof(uint64_t)) {
-  claims().pair_with(bulk_);
-  for (Channel* channel : {&claims(), &bulk_}) channel->on_break([this] { bear_witness(); });
+  claims().on_break([this] { bear_witness(); });
+  bulk_.on_break([this] { bear_witness(); });
 }
 
 // The device may have been put back to before this worker's last change, which nobody else can tell it. An

@@ -10,6 +10,7 @@
 
 #include <bit>
 
+#include "client/worker/bulk_channel.h"
 #include "control/offers/table_session.h"
 #include "core/base/system.h"
 
@@ -91,7 +92,7 @@ class DeviceSession : public offers::TableSession {
   Duration late_for() const { return late() ? runtime().now() - late_since_ : 0s; }
   bool was_late_since(Instant time) const { return late() || late_since_ >= time; }
 
-  Channel& bulk() { return bulk_; }
+  BulkChannel& bulk() { return bulk_; }
   // Tells apart the incarnations, and the lives of the device, in which one word can recur.
   uint64_t era() const { return raw(identity().device) ^ raw(identity().incarnation); }
   const CasCounts& cas_counts() const { return cas_counts_; }
@@ -100,7 +101,7 @@ class DeviceSession : public offers::TableSession {
   void probe();
   void bear_witness();
 
-  Channel bulk_;
+  BulkChannel bulk_;
   Mapping mine_;  // a bit for each block
   BlockCount mine_count_ = 0;
   bool closed_ = false;
