@@ -122,7 +122,8 @@ worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surel
       world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
     }
   };
-  return core().extents().accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge));
+  const Duration promised = timeout == 0s ? worker::kOneLook : timeout;
+  return core().extents().accept(tag, most, timeout, answer<worker::Handle>("accept", promised, judge));
 }
 
 void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {
