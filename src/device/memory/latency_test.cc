@@ -40,6 +40,10 @@ TEST_F(LatencyTest, DataPaysSizeOverBandwidth) {
   EXPECT_EQ(alice.send_store(block(0), Bytes(2200)).due - kStart, 850ns);
 }
 
+TEST_F(LatencyTest, ALoadOfNoRangesPaysOneAccess) {
+  EXPECT_EQ(alice.send(Op::kLoad, {}).due - kStart, 600ns);
+}
+
 TEST_F(LatencyTest, AHostsBytesQueueOnItsLinkOverAllItsConnections) {
   ASSERT_EQ(claim(alice, 0), Status::kOk);
   Identity bulk = alice.identity();
