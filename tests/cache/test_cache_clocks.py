@@ -1,5 +1,6 @@
 """Users and keepers whose containers have monotonic clocks of their own."""
 
+import os
 import sys
 
 import pytest
@@ -19,7 +20,7 @@ with Cache(sys.argv[1], 0, capacity=8 << 20, timeout=20) as cache:
 @pytest.mark.parametrize("seconds", [-30, 100_000])
 def test_the_value_that_was_used_longest_ago_goes_first(one_cluster, open_cache, seconds):
     def set_apart(keys):
-        run(*with_clock_ahead(seconds), sys.executable, "-c", SET, one_cluster.dir, keys)
+        run(*with_clock_ahead(seconds), sys.executable, "-c", SET, one_cluster.dir, keys, env=os.environ)
 
     def present():
         return "".join(key for key in "abcdefghijklmnopqrst" if key in cache)
