@@ -5,6 +5,13 @@ from snapshots import lost_past
 from values import spawn_user
 
 
+def kill_without_a_trace(writer, cluster):
+    """As a worker of 0.4.0 leaves none. Otherwise the host is fenced, and no get reaches the digest."""
+    writer.kill()
+    for testimony in cluster.runtime.glob("host-0/testimony-*"):
+        testimony.unlink()
+
+
 def test_a_value_from_the_lost_past_is_missed_though_its_writer_has_gone(configure, open_cache):
     cluster = configure(size="16MiB")
     cluster.set_config("device", 0, log_size="4MiB")
@@ -15,7 +22,7 @@ def test_a_value_from_the_lost_past_is_missed_though_its_writer_has_gone(configu
     assert writer.execute("result = cache.get('first')")  # a later connection would bring it a mark
     with lost_past(cluster):
         assert writer.execute("result = cache.set('new', b'N' * 4096)")
-        writer.kill()
+        kill_without_a_trace(writer, cluster)
     cluster.wait_attached()
     assert cache.get("new") is None
     wait_until(lambda: "new" not in cache)
@@ -31,7 +38,7 @@ def test_a_miss_from_the_lost_past_leaves_no_earlier_values_bytes_in_the_buffer(
     assert writer.execute("result = cache.get('first')")
     with lost_past(cluster):
         assert writer.execute("result = cache.set('new', b'N' * 4096)")
-        writer.kill()
+        kill_without_a_trace(writer, cluster)
     cluster.wait_attached()
     parts = [bytearray(b"." * 4000), bytearray(b"." * 100)]
     assert cache.get_into("new", parts) is None
