@@ -74,11 +74,18 @@ def others_rejected(case):
             yield verdict(not call.ok, "a raw access reached another's block", call, *claim.story())
 
 
+def is_being_given(claim, call):
+    gives = (give for give in claim.calls if give.op == "give" and give.start < call.end)
+    return any(call.start < give.end or give.left_open for give in gives)
+
+
 @promise
 def own_host_allowed(case):
     """A raw load of a block that the caller's host holds is allowed, and so is a store to its own claim."""
     for call in case.history.calls("load", "store"):
         claim = holder(case, call.block, call.earliest, call.latest)
+        if claim and call.op == "store" and is_being_given(claim, call):
+            continue  # as a write through the claim may be NotOwner then
         if claim and may_reach(call, claim) and call.error in (None, "NotOwner"):
             yield verdict(call.ok, "a caller was kept from its own block", call, *claim.story())
 

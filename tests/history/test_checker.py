@@ -67,6 +67,14 @@ def store_to_its_own_claim(s, bad):
     s.a.release(claim)
 
 
+@story("own-host-allowed")
+def store_after_a_refused_give(s, bad):
+    claim = s.a.claim(1)
+    s.a.give(claim, 1, error="Unavailable", message="the claim stays with the giver")
+    s.a.call("store", block=1, stamp=7, **failing("NotOwner", bad))
+    s.a.release(claim)
+
+
 @story("rejections-logged")
 def two_rejections(s, bad):
     s.a.load(1, error="NotOwner")
