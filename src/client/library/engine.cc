@@ -114,7 +114,8 @@ void Engine::close(Timeout timeout, bool interruptible) {
       shared_loop_.finish(closed_);
     });
   }
-  const Wait wait = interruptible ? perform(closed_) : Wait();
+  const Wait wait =
+      !interruptible || shared_loop_.wait(closed_, next_interrupt_check()) ? Wait() : await(closed_);
   if (wait.thrown && inert()) std::rethrow_exception(wait.thrown);
   if (!wait.done) prompt([](worker::WorkerCore& core) { core.end_close(); });
   shared_loop_.wait(closed_);
@@ -142,8 +143,11 @@ Instant Engine::next_interrupt_check() const {
 }
 
 Engine::Wait Engine::perform(SharedLoop::BlockingCall& call) {
-  for (bool done = shared_loop_.perform(call, next_interrupt_check()); !done;
-       done = shared_loop_.wait(call, next_interrupt_check())) {
+  return shared_loop_.perform(call, next_interrupt_check()) ? Wait() : await(call);
+}
+
+Engine::Wait Engine::await(SharedLoop::BlockingCall& call) {
+  do {
     try {
       const OnShortage programs(OnShortage::kThrow);
       const bool interrupted = interrupted_();
@@ -152,7 +156,7 @@ Engine::Wait Engine::perform(SharedLoop::BlockingCall& call) {
     } catch (...) {
       return {.done = false, .thrown = std::current_exception()};
     }
-  }
+  } while (!shared_loop_.wait(call, next_interrupt_check()));
   return {};
 }
 

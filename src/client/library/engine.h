@@ -248,6 +248,8 @@ class Engine : public std::enable_shared_from_this<Engine> {
   Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(shared_loop_.mutex);
   Instant next_interrupt_check() const;
   Wait perform(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  // For a call that has begun. Another thread may end such a call at any time, so it must not be posted.
+  Wait await(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   // Returns the one that it replaces.
   std::shared_ptr<Listener> set_listener(Listener listener) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   void tell_listener(const ReleaseRequest& request) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
