@@ -24,6 +24,8 @@ QUICK = {
     "rollback": ["MARKS=6"],
     "witness": ["CALLS=6"],
     "rest": ["FAULTS=3", "REST=2 FAULTS=4", "PART=MAJORITY", "PART=RESTORE"],
+    "letters": ["SETS=2"],
+    "epochs": ["WIPES=2"],
     "late": ["CALLS=3", "CALLS=3 OLD=1"],
     "quorum": ["FAULTS=2", "MOVE=1", "N=3 LEAVE=0", "CHANGES=2 LEAVE=0", "N=1 FAULTS=4 MOVE=1"],
 }
@@ -41,6 +43,8 @@ LONG = {
     "rollback": ["MARKS=7"],
     "witness": ["CALLS=8"],
     "rest": ["REST=8 FAULTS=4", "PART=MAJORITY SILENCE=6 REST=16"],
+    "letters": ["SETS=4"],
+    "epochs": ["WIPES=2 GETS=2"],
     "late": ["CALLS=4", "CALLS=5 OLD=1"],
     "quorum": [
         "FAULTS=4",

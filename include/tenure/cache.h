@@ -1,4 +1,5 @@
-// Values by key, in the pool, for all processes of one host. See docs/cache.md.
+// Values by key, in the pool, for all processes of one host, or of all that share their caches. See
+// docs/cache.md.
 //
 // Any number of threads may use a Cache at once, and so may a forked child. Once it is open, only a bad
 // argument throws, or a callback of its options. A fence, a refusal, or a device or keeper that is out of
@@ -30,6 +31,11 @@ struct CacheOptions {
   // Hears, on any thread, why the cache is out of reach. Destroying the Cache waits for it.
   std::function<void(const std::string&)> warn;
   std::function<bool()> interrupted;  // as in ConnectOptions, for this Cache's calls
+
+  // The namespace is pool-wide, so a key must name its value's contents. With requests spread at random over
+  // 64 hosts, that gives chat seven times the hits. It is off because members must trust each other, and each
+  // call asks a device. See journal/pool-wide-cache.md.
+  bool shared = false;
 };
 
 // Of the host's whole cache, except for `capacity`, which is the namespace's.
@@ -62,7 +68,7 @@ struct CacheGet {
 
 class Cache {
  public:
-  // Unavailable if the agent's socket does not exist.
+  // Unavailable if the agent's socket does not exist, or if it is `shared` and the host is no member.
   explicit Cache(const CacheOptions& options = {});
   Cache(Cache&&) noexcept;
   Cache& operator=(Cache&&) noexcept;
@@ -79,15 +85,23 @@ class Cache {
   void set_many(std::span<CacheSet> items);
   void get_many(std::span<CacheGet> items);
 
-  // The value's size, if it is there. It asks neither keeper nor device, and does not count as a use.
+  // The value's size, if it is there. It does not count as a use. Only a shared cache asks anybody.
   std::optional<uint64_t> size_of(std::string_view key);
   // Whether it is there. This counts as a use.
   bool touch(std::string_view key);
+  // The same for several keys, for which a shared cache asks each holder once.
+  std::vector<std::optional<uint64_t>> size_of_many(std::span<const std::string_view> keys);
+  std::vector<bool> touch_many(std::span<const std::string_view> keys);
+  // For routers: the head that probably holds each value. It asks no holder, and does not count as a use.
+  std::vector<std::optional<unsigned>> where_many(std::span<const std::string_view> keys);
   // Only gets are counted. This adds those that were not made, because a lookup found nothing.
   void count_misses(uint64_t count);
-  // Whether it was there. Nothing if the host has no index that this library can open.
+  // Whether it was there. Nothing if the host has no index that this library can open, or if a shared value's
+  // holder is out of reach.
   std::optional<bool> erase(std::string_view key);
-  // Erases the whole namespace. False where erase() would return nothing.
+  std::vector<std::optional<bool>> erase_many(std::span<const std::string_view> keys);
+  // Erases the whole namespace. False if there is no such index, or for a shared one unless every device
+  // answers.
   bool clear();
   // Nothing if the keeper is out of reach.
   std::optional<CacheStats> stats();

@@ -73,14 +73,15 @@ Batch<ValueBuffers<Byte>> to_buffers(const py::list& objects, size_t keys) {
 }
 
 SharedCache open(const std::filesystem::path& socket, py::handle name_space, py::handle capacity,
-                 double timeout, std::vector<std::string> keeper_command) {
+                 double timeout, bool shared, std::vector<std::string> keeper_command) {
   CacheOptions options{
       .socket = socket,
       .name_space = to_key(name_space, "namespace"),
       .timeout = to_timeout(timeout),
       .keeper_command = std::move(keeper_command),
       .warn = [](const std::string& text) { delete last_warning.exchange(new std::string(text)); },
-      .interrupted = GilReleased::interrupted};
+      .interrupted = GilReleased::interrupted,
+      .shared = shared};
   if (!capacity.is_none()) options.capacity = to_unsigned(capacity, "capacity");
   py::module_::import("logging");  // a warning may be that no file can be opened
   SharedCache cache;
@@ -127,37 +128,46 @@ py::list get_many(Cache& self, const py::list& keys) {
   Batch<NewBytes> values;
   Batch<std::span<std::byte>> parts(texts.size());
   Batch<CacheGet> items;
-  Batch<uint64_t> sizes;
+  std::vector<std::optional<uint64_t>> sizes;
   // Any call may have to join the host, as in a forked child, and the thread that does so needs the GIL.
-  call_cache([&] {
-    for (const std::string& key : texts) sizes.push_back(self.size_of(key).value_or(0));
-  });
-  for (size_t at = 0; at < texts.size(); ++at) {
-    parts[at] = values.emplace_back(sizes[at], PY_SSIZE_T_MAX).bytes();
-    items.push_back({texts[at], {&parts[at], 1}, true});
+  call_cache([&] { sizes = self.size_of_many(Batch<std::string_view>(texts.begin(), texts.end())); });
+  for (size_t key = 0; key < texts.size(); ++key) {
+    if (const std::optional<uint64_t> size = sizes[key]) {
+      parts[items.size()] = values.emplace_back(*size, PY_SSIZE_T_MAX).bytes();
+      items.push_back({texts[key], {&parts[items.size()], 1}, true});
+    }
   }
-  call_cache([&] { self.get_many(items); });
+  call_cache([&] {
+    if (!items.empty()) self.get_many(items);
+    if (items.size() < texts.size()) self.count_misses(texts.size() - items.size());
+  });
   py::list results;
-  for (size_t at = 0; at < items.size(); ++at) {
-    while (items[at].size && !items[at].loaded) {  // it has been set again meanwhile, at another size
+  for (size_t at = 0; const std::optional<uint64_t>& size : sizes) {
+    while (size && items[at].size && !items[at].loaded) {  // it has been set again meanwhile, at another size
       parts[at] = (values[at] = NewBytes(*items[at].size, PY_SSIZE_T_MAX)).bytes();
       call_cache([&] { self.get_many({&items[at], 1}); });
     }
-    results.append(items[at].loaded ? values[at].object() : py::none());
+    results.append(size && items[at].loaded ? values[at].object() : py::none());
+    at += size ? 1 : 0;
   }
   return results;
 }
 
-template <typename Outcome, typename Call>
-auto for_each_key(Call call) {
+template <typename Call>
+auto for_keys(Call call) {
   return [call](Cache& self, const py::list& keys) {
     const Batch<std::string> texts = to_keys(keys);
-    std::vector<Outcome> outcomes;
-    call_cache([&] {
-      for (const std::string& key : texts) outcomes.push_back(std::invoke(call, self, key));
-    });
+    const Batch<std::string_view> views(texts.begin(), texts.end());
+    decltype(std::invoke(call, self, views)) outcomes;
+    call_cache([&] { outcomes = std::invoke(call, self, views); });
     return outcomes;
   };
+}
+
+std::vector<bool> exists_many(Cache& self, std::span<const std::string_view> keys) {
+  std::vector<bool> found;
+  for (const std::optional<uint64_t>& size : self.size_of_many(keys)) found.push_back(size.has_value());
+  return found;
 }
 
 void count_misses(Cache& self, py::handle count) {
@@ -183,15 +193,14 @@ py::object stats(Cache& self) {
 
 void bind_cache(Module& module) {
   Class(py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls."))
-      .def_new(open, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "keeper_command"_a)
+      .def_new(open, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "shared"_a, "keeper_command"_a)
       .def("set_many", set_many)
       .def("get_many", get_many)
       .def("get_many_into", get_many_into)
-      .def("exists_many", for_each_key<bool>([](Cache& self, std::string_view key) {
-             return self.size_of(key).has_value();
-           }))
-      .def("touch_many", for_each_key<bool>(&Cache::touch))
-      .def("delete_many", for_each_key<std::optional<bool>>(&Cache::erase))
+      .def("exists_many", for_keys(exists_many))
+      .def("touch_many", for_keys(&Cache::touch_many))
+      .def("where_many", for_keys(&Cache::where_many))
+      .def("delete_many", for_keys(&Cache::erase_many))
       .def("count_misses", count_misses)
       .def("clear", clear)
       .def("stats", stats);

@@ -8,13 +8,16 @@ import signal
 import sys
 import threading
 import tracemalloc
+from contextlib import closing
 from dataclasses import dataclass, make_dataclass
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from faults import paused
 from harness import pause, wait_until
+from sharing import start_members
 from tenure.cache import Cache
 from tenure.plugins.lmcache import Connector
 from tenure.plugins.prompts import PromptCache
@@ -309,7 +312,10 @@ def make_tier(one_cluster, monkeypatch):
         return SimpleNamespace(get_run_config=lambda: {"dtype": offloading_spec.dtype}, rank=0)
 
     for name, members in {
-        "base": {"LookupResult": SimpleNamespace(HIT="hit", MISS="miss"), "RequestOffloadingContext": object},
+        "base": {
+            "LookupResult": SimpleNamespace(HIT="hit", MISS="miss", RETRY="retry"),
+            "RequestOffloadingContext": object,
+        },
         "file_mapper": {"FileMapper": SimpleNamespace(from_offloading_spec=layout_of)},
         "tiering.base": {"SecondaryTierManager": SecondaryTierManager, "JobResult": JobResult},
     }.items():
@@ -808,3 +814,48 @@ def test_vllm_counts_each_chunk_of_a_prompt_once_though_it_asks_only_for_the_fir
     assert [*map(tier.lookup, prompt)] == ["hit"] * 3
     assert run_job(tier, True, prompt).success and run_job(tier, False, prompt).success
     assert hits_and_misses(tier) == (3, 3)
+
+
+class TestBetweenHosts:
+    @pytest.fixture
+    def one_cluster(self, configure):
+        return start_members(configure, hosts=2, devices=2, transport="tcp")
+
+    def test_lmcache(self, one_cluster):
+        options = {"namespace": "rev-1", "directory": one_cluster.dir, "timeout": 20, "shared": "true"}
+        with closing(Connector(head=0, **options)) as writer, closing(Connector(head=1, **options)) as reader:
+            assert complete(writer, writer.submit_batch_set(["a"], [view(b"page")])) == (True, None)
+            assert complete(reader, reader.submit_batch_exists(["a", "b"])) == (True, [True, False])
+            target = view(bytes(5))
+            assert complete(reader, reader.submit_batch_get(["a"], [target])) == (True, [True])
+        assert bytes(target) == b"page\0"
+
+    def test_sglang(self, make_storage):
+        source, target = HostPool(), HostPool()
+        source.kv[:] = np.random.default_rng(1).random(source.kv.shape)
+        assert all(make_storage(source, 1, extra={"shared": True}).batch_set_v1(["a", "b"], range(4, 12)))
+        assert make_storage(target, 1, extra={"head": 1}).batch_exists(["a"]) == 0
+        storage = make_storage(target, 1, extra={"shared": True, "head": 1})
+        assert storage.batch_exists(["a", "b", "x"]) == 2
+        assert all(storage.batch_get_v1(["a", "b"], range(20, 28)))
+        assert (target.kv[:, :, 20:28] == source.kv[:, :, 4:12]).all()
+
+    def test_vllm_whose_scheduler_waits_for_no_other_host(self, one_cluster, make_tier):
+        source = np.random.default_rng(1).integers(-128, 127, (2, 643 * KIB), np.int8)
+        target = np.zeros_like(source)
+        writer, reader = make_tier(source, shared=True), make_tier(target, shared=True, head=1)
+        assert run_job(writer, False, {b"a": 0, b"b": 1}).success
+
+        def step():
+            results = [reader.lookup(key, None) for key in [b"a", b"b", b"c"]]
+            reader.get_finished_jobs()
+            return results
+
+        with paused(*one_cluster.devices):
+            reader.touch([b"a", b"b"])
+            assert step() == step() == ["retry"] * 3 and reader.has_pending_work()
+        wait_until(lambda: step() == ["hit", "hit", "miss"])
+        wait_until(lambda: not (reader.get_finished_jobs() or reader.has_pending_work()))
+        assert run_job(reader, True, {b"a": 0, b"b": 1}).success and (target == source).all()
+        assert run_job(reader, False, {b"a": 0, b"c": 1}).transfer_bytes == 643 * KIB
+        assert reader.lookup(b"c", None) == "hit"

@@ -1,4 +1,4 @@
-"""Values by key, in the pool, for all processes of one host.
+"""Values by key, in the pool, for all processes of one host, or of all that share their caches.
 
 with tenure.cache.Cache(namespace="llama-70b") as cache:
     cache.set("prefix-9f2c", array)
@@ -47,6 +47,9 @@ class Cache:
     `directory`, `head` and `socket` find the agent, as for `tenure.connect`. `capacity` is the most bytes
     that the namespace may hold while this one is open. `timeout` is how many seconds a call waits for any
     one answer. Numbers may also be text, as the commands take it: "64GiB", "500ms".
+
+    With `shared`, every host that the operator has made a member of the pool-wide cache hits what any of them
+    has set. A key must then name its value's contents.
     """
 
     def __init__(
@@ -58,6 +61,7 @@ class Cache:
         capacity: int | str | None = None,
         socket: StrPath | None = None,
         timeout: float | str = 1.0,
+        shared: bool | str = False,
     ) -> None:
         agent = _native.agent_socket(
             _options.path("directory", directory),
@@ -66,7 +70,12 @@ class Cache:
         )
         most = None if capacity is None else _options.size("capacity", capacity)
         self._cache: _native.Cache | None = _native.Cache(
-            agent, namespace, most, _options.seconds("timeout", timeout), _KEEPER_COMMAND
+            agent,
+            namespace,
+            most,
+            _options.seconds("timeout", timeout),
+            _options.flag("shared", shared),
+            _KEEPER_COMMAND,
         )
 
     def set(self, key: Key, value: Buffer) -> bool:
@@ -89,7 +98,7 @@ class Cache:
         return self._open().touch_many([key])[0]
 
     def delete(self, key: Key) -> bool | None:
-        """Whether it was there. None if the host has no index that this package can open."""
+        """Whether it was there. None if the host's index, or a shared value's holder, is out of reach."""
         return self._open().delete_many([key])[0]
 
     __contains__ = exists
@@ -113,6 +122,10 @@ class Cache:
     def touch_many(self, keys: Iterable[Key]) -> list[bool]:
         return self._open().touch_many(_listed(keys))
 
+    def where_many(self, keys: Iterable[Key]) -> list[int | None]:
+        """For routers: the head that probably holds each value. This does not count as a use."""
+        return self._open().where_many(_listed(keys))
+
     def delete_many(self, keys: Iterable[Key]) -> list[bool | None]:
         return self._open().delete_many(_listed(keys))
 
@@ -122,7 +135,7 @@ class Cache:
             self._open().count_misses(count)
 
     def clear(self) -> bool:
-        """Deletes every value in this namespace. False where `delete` would return None."""
+        """Deletes every value in this namespace. False if some may be left."""
         return self._open().clear()
 
     def stats(self) -> Stats | None:

@@ -16,7 +16,7 @@ from typing import Any
 
 from tenure.cache import _options
 
-CACHE_OPTIONS = ("directory", "head", "socket", "capacity", "timeout")
+CACHE_OPTIONS = ("directory", "head", "socket", "capacity", "timeout", "shared")
 
 log = logging.getLogger("tenure.cache")
 

@@ -30,6 +30,7 @@ from tenure.plugins import (
     version_of,
     weights_namespace,
 )
+from tenure.plugins.lookups import Lookups, SharedLookups
 from tenure.plugins.prompts import REMEMBERED, PromptCache
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
@@ -66,7 +67,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         weights = weights_namespace(namespace, "the tier's config")
         self._format = digest(weights, self._chunk_bytes, _layout(offloading_spec, order)).encode()
         self._cache = PromptCache(namespace=weights, **cache_options(options))
-        self._looked_up: list[bytes] = []  # in this step of the scheduler
+        shared = _options.flag("shared", cache_options(options).get("shared", False))
+        self._lookups = (SharedLookups if shared else Lookups)(self._cache)
         self._failed: dict[bytes, float] = {}  # until when; its threads change it one key at a time
         self._missed: OrderedDict[bytes, bool] = (
             OrderedDict()
@@ -79,14 +81,16 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
         key = self._format + key
-        if key in self._failed or not self._cache.touch(key):
+        found = key not in self._failed and self._lookups.has(key)
+        if found is None:
+            return LookupResult.RETRY
+        if not found:
             self._count_miss(key)
             return LookupResult.MISS
-        self._looked_up.append(key)
         return LookupResult.HIT
 
     def touch(self, keys: Collection[bytes], req_context: Any = None) -> None:
-        self._cache.find([self._format + key for key in keys])
+        self._lookups.touch([self._format + key for key in keys])
 
     def submit_store(self, job_metadata: Any) -> None:
         self._jobs.add(self._storers.submit(self._run, self._store, job_metadata))
@@ -96,9 +100,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
 
     def get_finished_jobs(self) -> list[Any]:
         """vLLM calls this at every step."""
-        if self._looked_up:  # from the head on, which is the wrong order of use
-            self._cache.touch_many(reversed(self._looked_up))
-            self._looked_up.clear()
+        self._lookups.end_step()
         for key, until in self._failed.copy().items():
             if until < time.monotonic():
                 self._failed.pop(key, None)
@@ -107,7 +109,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         return [job.result() for job in finished]
 
     def has_pending_work(self) -> bool:
-        return bool(self._jobs)
+        return bool(self._jobs) or self._lookups.are_pending()
 
     def on_new_request(self, req_context: Any) -> Any:
         return RequestOffloadingContext()
@@ -118,6 +120,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def shutdown(self) -> None:
         self._loaders.shutdown()
         self._storers.shutdown()
+        self._lookups.close()
         self._jobs.clear()
         self._cache.close()
         self._memory.release()  # or vLLM could not unmap its memory
@@ -143,6 +146,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         stored = self._cache.store(keys, [chunks[key] for key in keys])
         for key in itertools.compress(keys, stored):
             self._failed.pop(key, None)
+        self._lookups.note_stored([*itertools.compress(keys, stored)])
         if any(there):
             self._cache.find([*chunks])
         return stored

@@ -6,6 +6,7 @@
 #include "client/cache/call.h"
 #include "client/cache/host_socket.h"
 #include "client/cache/reading.h"
+#include "client/cache/sharing/shared_space.h"
 #include "client/cache/writing.h"
 
 namespace tenure {
@@ -39,8 +40,9 @@ std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions&
   try {
     std::unique_ptr<cache::KeeperLink> link = index ? host.borrow_link() : nullptr;
     if (!link) return std::nullopt;
-    const cache::KeeperRequest request{
-        .verb = cache::Verb::kStats, .index = index->header().id, .space = index->id_of(options.name_space)};
+    const cache::KeeperRequest request{.verb = cache::Verb::kStats,
+                                       .index = index->header().id,
+                                       .space = cache::SpaceName(options).id_in(*index)};
     const CacheStats stats = link->ask<CacheStats>(request, {}, options.timeout, host.interrupted())[0];
     host.give_back(std::move(link));
     return stats;
@@ -97,22 +99,30 @@ struct Cache::Parts {
     return *own.release()->host;
   }
 
-  std::optional<uint64_t> find(std::string_view key, bool use) {
-    check_key(key);
+  std::vector<std::optional<uint64_t>> find(std::span<const std::string_view> keys, bool use) {
+    std::ranges::for_each(keys, check_key);
+    if (shared) return call([&](cache::HostAccess& own) { return shared->find(own, keys, use); });
+    std::vector<std::optional<uint64_t>> sizes(keys.size());
     const auto index = call([](cache::HostAccess& own) { return own.view().index; });
-    if (!index) return std::nullopt;
-    const auto location = index->find(index->name_of(options.name_space, key), options.timeout / 2);
-    if (!location) return std::nullopt;
-    if (use) index->touch(location->entry);
-    return location->size;
+    for (size_t at = 0; at < keys.size() && index; ++at) {
+      const auto location = index->find(index->name_of(options.name_space, keys[at]), options.timeout / 2);
+      if (location && use) index->touch(location->entry);
+      if (location) sizes[at] = location->size;
+    }
+    return sizes;
   }
 
   const CacheOptions options;
+  const std::unique_ptr<cache::SharedSpace> shared =
+      options.shared ? std::make_unique<cache::SharedSpace>(options) : nullptr;
   std::atomic<Membership*> membership;
 };
 
 Cache::Cache(const CacheOptions& options) {
-  cache::Call::run(options, [&] { parts_ = std::make_unique<Parts>(options); });
+  cache::Call::run(options, [&] {
+    parts_ = std::make_unique<Parts>(options);
+    if (parts_->shared) parts_->shared->open(parts_->host());
+  });
 }
 
 Cache::Cache(Cache&&) noexcept = default;
@@ -123,12 +133,18 @@ void Cache::check_key(std::string_view key) { check_length(key, "key"); }
 
 void Cache::set_many(std::span<CacheSet> items) {
   for (const CacheSet& item : items) check_key(item.key);
-  cache::Call::run(parts_->options, [&] { cache::set_values(parts_->host(), parts_->options, items); });
+  cache::Call::run(parts_->options, [&] {
+    if (parts_->shared) return parts_->shared->set(parts_->host(), items);
+    cache::set_values(parts_->host(), parts_->options, cache::KeyNames(parts_->options), items);
+  });
 }
 
 void Cache::get_many(std::span<CacheGet> items) {
   for (const CacheGet& item : items) check_key(item.key);
-  cache::Call::run(parts_->options, [&] { cache::get_values(parts_->host(), parts_->options, items); });
+  cache::Call::run(parts_->options, [&] {
+    if (parts_->shared) return parts_->shared->get(parts_->host(), items);
+    cache::get_values(parts_->host(), parts_->options, items);
+  });
 }
 
 bool Cache::set(std::string_view key, std::span<const std::byte> value) {
@@ -138,7 +154,12 @@ bool Cache::set(std::string_view key, std::span<const std::byte> value) {
 }
 
 std::optional<std::vector<std::byte>> Cache::get(std::string_view key) {
-  for (std::vector<std::byte> value(size_of(key).value_or(0));;) {
+  const std::optional<uint64_t> size = size_of(key);
+  if (!size) {
+    count_misses(1);
+    return std::nullopt;
+  }
+  for (std::vector<std::byte> value(*size);;) {
     const std::span<std::byte> buffer = value;
     CacheGet item{key, {&buffer, 1}};
     get_many({&item, 1});
@@ -158,8 +179,29 @@ std::optional<uint64_t> Cache::get_into(std::string_view key, std::span<std::byt
   return item.size;
 }
 
-std::optional<uint64_t> Cache::size_of(std::string_view key) { return parts_->find(key, false); }
-bool Cache::touch(std::string_view key) { return parts_->find(key, true).has_value(); }
+std::optional<uint64_t> Cache::size_of(std::string_view key) { return parts_->find({&key, 1}, false)[0]; }
+bool Cache::touch(std::string_view key) { return parts_->find({&key, 1}, true)[0].has_value(); }
+
+std::vector<std::optional<uint64_t>> Cache::size_of_many(std::span<const std::string_view> keys) {
+  return parts_->find(keys, false);
+}
+
+std::vector<bool> Cache::touch_many(std::span<const std::string_view> keys) {
+  std::vector<bool> found;
+  for (const std::optional<uint64_t>& size : parts_->find(keys, true)) found.push_back(size.has_value());
+  return found;
+}
+
+std::vector<std::optional<unsigned>> Cache::where_many(std::span<const std::string_view> keys) {
+  std::ranges::for_each(keys, check_key);
+  if (parts_->shared)
+    return parts_->call([&](cache::HostAccess& host) { return parts_->shared->where(host, keys); });
+  const Worker* const worker = parts_->call([](cache::HostAccess& host) { return host.view().worker; });
+  std::vector<std::optional<unsigned>> heads;
+  for (const std::optional<uint64_t>& size : size_of_many(keys))
+    heads.push_back(size && worker != nullptr ? std::optional(worker->head()) : std::nullopt);
+  return heads;
+}
 
 void Cache::count_misses(uint64_t count) {
   cache::Call::run(parts_->options, [&] {
@@ -168,20 +210,31 @@ void Cache::count_misses(uint64_t count) {
   });
 }
 
-std::optional<bool> Cache::erase(std::string_view key) {
-  check_key(key);
-  const std::string& name_space = parts_->options.name_space;
-  bool found = false;
-  const auto erase = [&](const cache::Index& index) { found = index.erase(index.name_of(name_space, key)); };
+std::optional<bool> Cache::erase(std::string_view key) { return erase_many({&key, 1})[0]; }
+
+std::vector<std::optional<bool>> Cache::erase_many(std::span<const std::string_view> keys) {
+  std::ranges::for_each(keys, check_key);
+  const CacheOptions& options = parts_->options;
   return parts_->call([&](cache::HostAccess& host) {
-    return host.erase_in(name_space, erase) ? std::optional(found) : std::nullopt;
+    if (parts_->shared) return parts_->shared->erase(host, keys);
+    std::vector<std::optional<bool>> outcomes;
+    for (const std::string_view key : keys) {
+      bool found = false;
+      const auto erase = [&](const cache::Index& index) {
+        found = index.erase(index.name_of(options.name_space, key));
+      };
+      outcomes.push_back(host.erase_in(options, erase) ? std::optional(found) : std::nullopt);
+    }
+    return outcomes;
   });
 }
 
 bool Cache::clear() {
-  const std::string& name_space = parts_->options.name_space;
-  const auto clear = [&](const cache::Index& index) { index.clear(index.id_of(name_space)); };
-  return parts_->call([&](cache::HostAccess& host) { return host.erase_in(name_space, clear); });
+  const CacheOptions& options = parts_->options;
+  const auto clear = [&](const cache::Index& index) { index.clear(index.id_of(options.name_space)); };
+  return parts_->call([&](cache::HostAccess& host) {
+    return parts_->shared ? parts_->shared->clear(host) : host.erase_in(options, clear);
+  });
 }
 
 std::optional<CacheStats> Cache::stats() {

@@ -71,12 +71,12 @@ void HostAccess::join(const CacheOptions& options, Duration patience) {
     const std::scoped_lock warning(warning_);
     const MutexLock lock(mutex_);
     if (options.capacity) {
-      if (capacities_.size() == kMostCapacities && !capacities_.contains(options.name_space)) {
+      if (capacities_.size() == kMostCapacities && !capacities_.contains(SpaceName(options))) {
         throw std::invalid_argument(fmt::format(
             "a process may have {} namespaces open with a capacity: close one first", kMostCapacities));
       }
-      capacities_[options.name_space].insert(*options.capacity);
-      opened_.insert(options.name_space);
+      capacities_[SpaceName(options)].insert(*options.capacity);
+      opened_.emplace(options);
     }
     members_.insert(&options);
     warned_ = false;  // this one has not heard
@@ -94,9 +94,9 @@ void HostAccess::leave(const CacheOptions& options) {
   const std::scoped_lock warning(warning_);
   if (members_.erase(&options) == 0 || !options.capacity) return;
   const MutexLock lock(mutex_);
-  std::multiset<uint64_t>& stated = capacities_.at(options.name_space);
+  std::multiset<uint64_t>& stated = capacities_.at(SpaceName(options));
   stated.erase(stated.find(*options.capacity));
-  if (stated.empty()) capacities_.erase(options.name_space);
+  if (stated.empty()) capacities_.erase(SpaceName(options));
   untold_ = true;
   tell_keeper();
 }
@@ -143,6 +143,7 @@ void HostAccess::watch() {
       }
     }
     report_counts();
+    switchboard_.close_idle();
     if (!in_order) connect(kJoinTimeout, Duration::max());
     pause = in_order ? kCheckInterval : kRetryInterval;
   }
@@ -172,7 +173,7 @@ void HostAccess::connect(Duration timeout, Duration patience) {
 std::vector<StatedCapacity> HostAccess::stated_capacities() const {
   std::vector<StatedCapacity> stated;
   for (const auto& [name_space, all] : capacities_)
-    stated.push_back({index_->id_of(name_space), *all.rbegin()});
+    stated.push_back({name_space.id_in(*index_), *all.rbegin()});
   return stated;
 }
 
@@ -207,7 +208,7 @@ bool HostAccess::tell_keeper() {
   while (untold_ || !opened_.empty()) {
     const KeeperRequest hello{.verb = Verb::kHello,
                               .index = index_->header().id,
-                              .space = opened_.empty() ? kNoNamespace : index_->id_of(*opened_.begin())};
+                              .space = opened_.empty() ? kNoNamespace : opened_.begin()->id_in(*index_)};
     if (!anchor_->post(hello, bytes_of_all(stated_capacities()))) return false;
     untold_ = false;
     if (!opened_.empty()) unanswered_.insert(opened_.extract(opened_.begin()));
@@ -253,8 +254,7 @@ std::shared_ptr<const Index> HostAccess::index() {
   index_.reset();
   index_ = Index::map(keeper_file(agent_socket_, "index"));
   if (index_) {
-    for (const std::string& name_space : std::exchange(to_clear_, {}))
-      index_->clear(index_->id_of(name_space));
+    for (const SpaceName& name_space : std::exchange(to_clear_, {})) index_->clear(name_space.id_in(*index_));
   }
   return index_;
 }
@@ -279,13 +279,13 @@ HostAccess::IndexAndWorker HostAccess::view() {
   return view;
 }
 
-bool HostAccess::erase_in(const std::string& name_space, const std::function<void(const Index&)>& erase) {
+bool HostAccess::erase_in(const CacheOptions& options, const std::function<void(const Index&)>& erase) {
   for (std::shared_ptr<const Index> present; !present || !present->stands(); erase(*present)) {
     const MutexLock lock(mutex_);
     try {
       present = index_for_erasing();
     } catch (const std::runtime_error&) {
-      to_clear_.insert(name_space);
+      to_clear_.emplace(options);
       return false;
     }
     if (!present) return false;

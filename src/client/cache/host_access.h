@@ -9,8 +9,9 @@
 #include <set>
 #include <thread>
 
-#include "client/cache/index.h"
 #include "client/cache/keeper_link.h"
+#include "client/cache/names.h"
+#include "client/cache/sharing/switchboard.h"
 #include "core/base/mutex.h"
 #include "core/base/owning_process.h"
 #include "tenure/cache.h"
@@ -53,7 +54,7 @@ class HostAccess {
   // once the index is no longer the host's.
   IndexAndWorker view();
   // Runs `erase` on the host's present index. False if there is none that can be opened.
-  bool erase_in(const std::string& name_space, const std::function<void(const Index&)>& erase);
+  bool erase_in(const CacheOptions& options, const std::function<void(const Index&)>& erase);
   void count_gets(const Index* index, uint64_t hits, uint64_t misses);
 
   // Null while the keeper is out of reach; it may also throw. Closing a link abandons its unfinished
@@ -62,6 +63,7 @@ class HostAccess {
   void give_back(std::unique_ptr<KeeperLink> link);
   void lose_keeper(const std::exception& why);
   const Interrupted& interrupted() const { return interrupted_; }
+  Switchboard& switchboard() { return switchboard_; }
 
  private:
   std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -86,6 +88,7 @@ class HostAccess {
   std::atomic<bool> stopping_ = false;
   std::atomic<uint64_t> hits_ = 0;  // not yet reported to the agent
   std::atomic<uint64_t> misses_ = 0;
+  Switchboard switchboard_;
 
   // Held while a `warn` runs, so that its Cache outlives it. It is never taken under mutex_.
   std::recursive_mutex warning_;
@@ -99,12 +102,12 @@ class HostAccess {
   // The capacities stand while this link does.
   std::shared_ptr<KeeperLink> anchor_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<KeeperLink>> idle_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, std::multiset<uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);  // by namespace
-  bool untold_ ABSL_GUARDED_BY(mutex_) = false;               // one has ended since the last hello
-  std::set<std::string> opened_ ABSL_GUARDED_BY(mutex_);      // with a capacity, unknown to the keeper
-  std::set<std::string> unanswered_ ABSL_GUARDED_BY(mutex_);  // of those, the ones that were sent
+  std::map<SpaceName, std::multiset<uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);  // by namespace
+  bool untold_ ABSL_GUARDED_BY(mutex_) = false;             // one has ended since the last hello
+  std::set<SpaceName> opened_ ABSL_GUARDED_BY(mutex_);      // with a capacity, unknown to the keeper
+  std::set<SpaceName> unanswered_ ABSL_GUARDED_BY(mutex_);  // of those, the ones that were sent
   std::vector<EntryRef> writing_ ABSL_GUARDED_BY(mutex_);
-  std::set<std::string> to_clear_ ABSL_GUARDED_BY(mutex_);  // written to while the index could not be opened
+  std::set<SpaceName> to_clear_ ABSL_GUARDED_BY(mutex_);  // written to while the index could not be opened
   bool joined_ ABSL_GUARDED_BY(mutex_) = false;
   bool keeper_answers_ ABSL_GUARDED_BY(mutex_) = false;
   bool keeper_dead_ ABSL_GUARDED_BY(mutex_) = false;

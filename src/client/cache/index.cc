@@ -128,7 +128,7 @@ NamespaceId Index::id_of(std::string_view name_space) const { return name_of(nam
 
 HashedKey Index::name_of(std::string_view name_space, std::string_view key) const {
   const Hash of_namespace = hash(header().secret.data(), name_space);
-  return {hash(of_namespace.data(), key), NamespaceId{of_namespace[0]}};
+  return {hash(of_namespace.data(), key), private_id(of_namespace[0])};
 }
 
 HashedKey Index::name_in(EntryId id) const {

@@ -101,6 +101,7 @@ class Keeper {
  public:
   Keeper(const Path& agent_socket, Worker& worker, bool damaged)
       : agent_socket_(agent_socket),
+        worker_(worker),
         index_(open_index(agent_socket, damaged)),
         index_file_(keeper_file(agent_socket, "index")),
         holder_(worker, *index_),
@@ -117,7 +118,9 @@ class Keeper {
     const WatchedFile socket_file(socket_path());
     bool removed = false;
     {
-      Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_);
+      Lender lender(worker_, *index_, store_.loans());
+      if (store_.has_shared_values()) lender.start();
+      Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_, lender);
       bool stopped = false;
       const Fd signals = net::stop_signal_fd();
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
@@ -149,6 +152,7 @@ class Keeper {
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
   const Path agent_socket_;
+  Worker& worker_;
   net::Loop loop_;
   const std::unique_ptr<Index> index_;
   const WatchedFile index_file_;

@@ -26,7 +26,7 @@ inline constexpr uint32_t kChunkEntries = 256;  // that share a bit of IndexHead
 enum class EntryId : uint32_t {};      // 0 is none
 enum class LinkId : uint32_t {};       // 0 is none
 enum class BlockId : uint32_t {};      // a place in the index's table of blocks
-enum class NamespaceId : uint64_t {};  // a keyed hash of the namespace
+enum class NamespaceId : uint64_t {};  // a hash of the namespace
 enum class Era : uint64_t {};          // a device and the host's incarnation on it, as in a Permit
 
 // For the keeper, about what it reads from the index: any user can write to that file. A failure, here or in
@@ -35,9 +35,19 @@ inline void expect_sound(bool sound) {
   if (!sound) throw std::out_of_range("it contradicts itself");
 }
 
-// A key, as the index knows it. The hash is keyed by a secret of the index, and covers the namespace.
+// The top bits of a shared namespace's id, and of no other's. Only its values may leave the host.
+inline constexpr uint64_t kSharedMark = 0x534852;  // "SHR"
+constexpr bool is_shared(NamespaceId space) { return raw(space) >> 40 == kSharedMark; }
+constexpr NamespaceId shared_id(uint64_t hash) { return NamespaceId{kSharedMark << 40 | hash >> 24}; }
+constexpr NamespaceId private_id(uint64_t hash) {
+  return NamespaceId{is_shared(NamespaceId{hash}) ? ~hash : hash};
+}
+
+using KeyHash = std::array<uint64_t, 2>;
+
+// A key, as the index knows it: see names.h. The hash covers the namespace.
 struct HashedKey {
-  std::array<uint64_t, 2> hash{};
+  KeyHash hash{};
   NamespaceId space{};
 };
 

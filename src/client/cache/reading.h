@@ -5,6 +5,10 @@
 namespace tenure::cache {
 
 // Loads the values that fit their buffers, with no word to the keeper.
+// Loads those of the items that the host itself holds. It counts nothing.
+void load_values(HostAccess& host, const HostAccess::IndexAndWorker& view, const CacheOptions& options,
+                 const KeyNames& names, std::span<CacheGet* const> items);
+
 void get_values(HostAccess& host, const CacheOptions& options, std::span<CacheGet> items);
 
 }  // namespace tenure::cache

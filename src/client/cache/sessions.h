@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cache/messages.h"
+#include "client/cache/sharing/lender.h"
 #include "client/cache/upkeep.h"
 #include "core/base/bytes.h"
 #include "core/net/spinner.h"
@@ -13,7 +14,7 @@ inline constexpr Duration kTick = 250ms;  // between two calls of tend()
 class Sessions {
  public:
   Sessions(net::Loop& loop, Fd listener, const Index& index, BlockHolder& holder, Store& store,
-           Upkeep& upkeep);
+           Upkeep& upkeep, Lender& lender);
 
   // Ends every session, and abandons its reservations.
   void close();
@@ -68,6 +69,7 @@ class Sessions {
   BlockHolder& holder_;
   Store& store_;
   Upkeep& upkeep_;
+  Lender& lender_;
   std::unique_ptr<net::Loop::Watch> listening_;
   net::Spinner spinner_;
   uint64_t turns_ = 0;

@@ -5,6 +5,7 @@
 namespace tenure::cache {
 
 // Has the keeper reserve room, stores the values, and shows them to readers. Erases the keys whose sets fail.
-void set_values(HostAccess& host, const CacheOptions& options, std::span<CacheSet> items);
+void set_values(HostAccess& host, const CacheOptions& options, const KeyNames& names,
+                std::span<CacheSet> items);
 
 }  // namespace tenure::cache

@@ -13,6 +13,7 @@ enum class Feature : uint8_t {
   kQuorum = 2,        // the annex has the servers' names
   kWitnesses = 3,     // an agent shows the counts of its workers that have ended
   kManyDevices = 5,   // the party can use a pool of more than 16
+  kLetters = 8,       // the pool-wide cache
   kFenceWorkers = 9,  // see Fence::workers_only
 };
 
@@ -37,6 +38,7 @@ inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kFenceWorkers)
                                              .with(Feature::kQuorum)
                                              .with(Feature::kManyDevices)
-                                             .with(Feature::kWitnesses);
+                                             .with(Feature::kWitnesses)
+                                             .with(Feature::kLetters);
 
 }  // namespace tenure

@@ -21,7 +21,7 @@ Key derive(const Key& parent, const Identity& scope) {
 
 bool is_in_range(const Identity& who) {
   const unsigned heads = who.role == Role::kManager ? raw(kOperator) + 1 : kMaxHeads;
-  return who.role >= Role::kManager && who.role <= Role::kWorker && who.purpose <= Purpose::kService &&
+  return who.role >= Role::kManager && who.role <= Role::kWorker && who.purpose <= Purpose::kLetters &&
          raw(who.head) < heads && raw(who.slot) < kMaxSlots && raw(who.device_index) < kMaxDevices &&
          who.zero == decltype(who.zero){};
 }

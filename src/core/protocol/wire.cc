@@ -26,6 +26,9 @@ constexpr auto kOps = std::to_array<Wording>({
     {"revoke"},
     {"sweep"},
     {"testify"},
+    {"listen"},
+    {"letter"},
+    {"recall"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({

@@ -74,9 +74,11 @@ void put_text(char*& out, const Record& record, const Source& source) {
     append_access(out, record, source);
   } else if (is_slot_command(record)) {
     APPEND(" head {} slot {} epoch {}", raw(record.after.head()), raw(record.after.slot()), record.address);
-  } else if (const auto party = party_of(record); party && record.op != Op::kRing) {
+  } else if (const auto party = party_of(record);
+             party && record.op != Op::kRing && record.op < Op::kListen) {
     APPEND(" head {} inc {}", raw(party->head), raw(party->incarnation));
   }
+  if (const auto to = receiver_of(record)) APPEND(" to head {}", raw(*to));
   if (is_fence(record)) APPEND(", cause: {}, blocks lost: {}", name_of(record.cause), record.length);
   if (record.op == Op::kExpire) APPEND(", an offer of {} blocks that nobody accepted in time", record.length);
 }
@@ -109,6 +111,7 @@ void put_json(char*& out, const Record& record, const Source& source) {
       APPEND(R"(,"offset":{},"bytes":{})", place.offset, bytes_in(record));
     }
   }
+  if (const auto to = receiver_of(record)) APPEND(R"(,"to_head":{})", raw(*to));
   if (is_fence(record)) APPEND(R"(,"cause":"{}","blocks_lost":{})", name_of(record.cause), record.length);
   if (record.op == Op::kExpire) APPEND(R"(,"cause":"deadline","blocks_lost":{})", record.length);
 }

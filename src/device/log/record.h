@@ -21,7 +21,9 @@ enum class Break : uint8_t {
 
 // What the fields mean, by operation:
 //   load, store         `address` and `length` are bytes
-//   cas on the table    `address` is the first word, `length` counts adjacent words with the same result,
+//   letter              `after` is the receiver, `length` the bytes enclosed. Its pieces' loads have that
+//   `after` cas on the table    `address` is the first word, `length` counts adjacent words with the same
+//   result,
 //                       which went from `before` (as seen) to `after` (as asked)
 //   cas elsewhere       `address` is the word, `length` is 1
 //   attach, fence       `address` is the subject's incarnation, `after.head()` its head. A fence is logged
@@ -64,6 +66,11 @@ constexpr uint64_t bytes_in(const Record& record) {
 
 constexpr bool is_table_cas(const Record& record, const Layout& layout) {
   return record.op == Op::kCas && layout.table.contains(Address{record.address});
+}
+
+constexpr std::optional<Head> receiver_of(const Record& record) {
+  const bool has_one = (record.op == Op::kLoad || record.op == Op::kLetter) && record.after != Owner();
+  return has_one ? std::optional(record.after.head()) : std::nullopt;
 }
 
 // Neither a lost race nor a refusal for lack of room is one. A full cache meets those all day, and they would

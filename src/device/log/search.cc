@@ -128,7 +128,7 @@ bool Search::wants(const Record& record, const Source& source) const {
   if (record.stamp < query_.since || is_note(record)) return false;
   if (query_.ring == Ring::kRejections && !is_rejection(record)) return false;
   if (query_.ring == Ring::kEvents && !is_event(record)) return false;
-  if (query_.head) {
+  if (query_.head && receiver_of(record) != query_.head) {
     const auto party = party_of(record);
     if (!party || party->head != *query_.head) return false;
   }

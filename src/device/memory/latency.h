@@ -39,6 +39,7 @@ class Latency {
   Duration transfer(size_t bytes) const;
   DeviceTime cross(const Call& call, Address address, size_t bytes, DeviceTime HostLink::*way);
   DeviceTime& line_of(Address word) const {
+    if (word >= cache_area_) return cache_lines_[raw(word) / kLineBytes % kCacheLines];
     if (word >= marks_) word = table_end_ + (raw(word) - raw(marks_));
     return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
   }
@@ -48,7 +49,10 @@ class Latency {
   Address first_line_;
   Address table_end_;  // the marks' lines are counted from here
   Address marks_;
-  SparseArray<DeviceTime> busy_until_;  // for each 64-byte line of metadata
+  Address cache_area_;
+  SparseArray<DeviceTime> busy_until_;            // for each 64-byte line of metadata
+  static constexpr size_t kCacheLines = 1 << 16;  // stand for all of the cache area's
+  SparseArray<DeviceTime> cache_lines_{kCacheLines};
   SparseArray<HostLink> links_{kMaxHeads};
 };
 

@@ -164,9 +164,12 @@ FilePlan::FilePlan(const Layout& layout)
       roots{body_arena.end(),
             round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)},
       tokens{roots.end(), kMaxHeads * sizeof(HeadTokens)},
-      annex{tokens.end(), Layout::kAnnexBytes} {}
+      annex{tokens.end(), Layout::kAnnexBytes},
+      cache_area{annex.end(),
+                 round_up(raw(layout.cache_hints.end()) - raw(layout.clear_epochs.start), kHugePageBytes)} {}
 
 uint64_t FilePlan::file_bytes(uint32_t version) const {
+  if (version >= 4) return cache_area.end();
   return version == 1 ? block_arena.offset + blocks * kBlockBytes : version == 2 ? roots.end() : annex.end();
 }
 
@@ -198,7 +201,7 @@ Memory::Memory(const DeviceOptions& options)
                      raw(layout_.annex_end()) - raw(layout_.servers.start)));
   put(superblock().format.version, kMemoryVersion);
   prepare(options);
-  tail_ = {file_, {plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset}};
+  tail_ = {file_, {plan_.roots.offset, plan_.annex.end() - plan_.roots.offset}};
   if (is_large(layout_)) tail_.warm(0, layout_.blocks * sizeof(Piece));
   table_ = &at(layout_.table, 0);
   for (size_t i = 0; i < kMaxLanes; ++i) rings_[i] = map_.as<StagingRing>(plan_.rings + i * plan_.ring_bytes);

@@ -139,7 +139,8 @@ struct FilePlan {
   FileRange body_arena;
   FileRange roots;  // the second mapping begins here
   FileRange tokens;
-  FileRange annex;  // the address space from Layout::annex
+  FileRange annex;       // the address space from Layout::annex
+  FileRange cache_area;  // likewise from Layout::clear_epochs
 };
 
 class Memory {
@@ -187,6 +188,7 @@ class Memory {
   // These return false if there is no memory.
   [[nodiscard]] bool back(Head head);
   [[nodiscard]] bool back(Address address, uint64_t length);
+  [[nodiscard]] bool allocate_file(uint64_t offset, uint64_t length) const;
 
   // A word for each data block, and then for each offer's body.
   std::span<Piece> roots() const { return {tail_.as<Piece>(), layout_.blocks + layout_.offer_bodies.count}; }
@@ -239,7 +241,6 @@ class Memory {
     return tail_.as<T>(offset - plan_.roots.offset);
   }
   std::array<HeadArray, 6> head_arrays() const;
-  bool allocate_file(uint64_t offset, uint64_t length) const;
   bool allocate_heads(uint64_t first, uint64_t end) const;
   void need(bool allocated) const;
   void extend();

@@ -68,8 +68,10 @@ Server::Parts::Parts(ServerOptions given)
 void Server::Parts::assign(Arrival arrival) {
   arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.session.features,
                                                   arrival.pipe->socket());
+  const Purpose asked = arrival.session.identity.purpose;
+  const Purpose purpose = asked == Purpose::kLetters ? Purpose::kBulk : asked;
   const auto rank = [&](const Lane& lane) {
-    return std::pair(lane.purpose() != arrival.session.identity.purpose, lane.connections());
+    return std::pair(lane.purpose() != purpose, lane.connections());
   };
   std::ranges::min_element(lanes, {}, rank)->adopt(std::move(arrival));
 }

@@ -2,6 +2,7 @@
 // checker.cc has the rules for tenancies, and blocks.cc those for blocks.
 #pragma once
 
+#include <bitset>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ enum class Rule : uint8_t {
   kAgreement,    // a CAS saw an owner that the replay does not have
   kTransition,   // a change of owner that is not in the table of legal ones, or a plain store to the table
   kHolderKeeps,  // a block left its owner neither by that slot nor after its fence
-  kOwnerAccess,  // a data access by a host that does not own the block
+  kOwnerAccess,  // a data access by a host that does not own the block, or for a receiver that it has not
+                 // named
   kFenceHolds,   // something was allowed for, or given to, a fenced incarnation or slot
   kIncarnation,  // an incarnation or epoch did not rise, or began over a live or unswept one
   kReclaim,      // a fenced holder's blocks were not free within 10 s
@@ -73,6 +75,7 @@ class Checker {
     TenancyState tenancy;
     BlockCount offered = 0;
     std::array<Worker, kMaxSlots> slots;
+    std::bitset<kMaxHeads> has_written_to;  // in this incarnation
 
     void vacate_slots();
     bool is_named_by(Owner owner) const;
@@ -86,6 +89,7 @@ class Checker {
   void open_slot(const Record& record);
   void fence_slot(const Record& record);
 
+  void check_receiver(const Record& record);
   void access(const Record& record);
   void check_data(const Record& record, uint64_t bytes);
   void check_seen(const Record& record);

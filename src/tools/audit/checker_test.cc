@@ -96,6 +96,24 @@ class Rules : public ::testing::Test {
   size_t reported_ = 0;
 };
 
+TEST_F(Rules, BytesGoOnlyToALiveReceiverThatTheirOwnerNamed) {
+  const auto piece = [this](const Record& from, const Record& to) {
+    send(from, Op::kLoad, 10 * kBlockBytes, 8, {}, held_by(to));
+  };
+  piece(kAnn, kBob);
+  EXPECT_THAT(broken(), ElementsAre(kOwnerAccess));
+  send(kAnn, Op::kLetter, 0, 8, {}, held_by(kBob));
+  piece(kAnn, kBob);
+  EXPECT_THAT(broken(), IsEmpty());
+  send(kBob, Op::kLetter, 0, 8, {}, held_by(kAnn));
+  piece(kBob, kAnn);
+  EXPECT_THAT(broken(), ElementsAre(kOwnerAccess));
+  fence(kBob);
+  piece(kAnn, kBob);
+  send(kAnn, Op::kLetter, 0, 8, {}, held_by(kBob));
+  EXPECT_THAT(broken(), ElementsAre(kFenceHolds, kFenceHolds));
+}
+
 TEST_F(Rules, EveryLegalChangePasses) {
   store(kAnnsNeighbour, 10, 4 * kBlockBytes);
   cas(kAnn, 10, held_by(kAnn), kFree);

@@ -1,0 +1,96 @@
+#include "client/cache/sharing/answer_writer.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr int kAttempts = 3;
+
+class AnswerWriter {
+ public:
+  AnswerWriter(const Index& index, Loans& loans, const PlaceOf& place_of, size_t via, const Ask& ask)
+      : index_(index), loans_(loans), place_of_(place_of), via_(via), ask_(ask) {}
+
+  DraftAnswer write(std::span<const AskedKey> keys) {
+    for (uint32_t at = 0; at < keys.size(); ++at) {
+      AnswerPart part{.key = at, .finding = Finding::kEnclosed};
+      std::optional<Finding> finding;
+      for (int attempts = 0; attempts < kAttempts && !finding; ++attempts) finding = answer(keys[at], part);
+      part.finding = finding.value_or(Finding::kOutOfReach);
+      if (part.length == 0) letter_through(via_).parts.push_back(part);
+    }
+    return std::move(draft_);
+  }
+
+ private:
+  using Places = absl::InlinedVector<std::pair<size_t, Range>, 2>;
+
+  // Nothing if the value was replaced or evicted meanwhile.
+  std::optional<Finding> answer(const AskedKey& key, AnswerPart& part) {
+    const std::optional<Location> value = index_.find({key.hash}, Duration::max());
+    if (!value) return Finding::kAbsent;
+    const IndexEntry& entry = index_.entry(value->entry.id());
+    const bool is_private = !is_shared(entry.space);
+    const std::optional<uint64_t> digest = index_.noted_digest(*value);
+    if (!value->entry.is_current(entry.state)) return std::nullopt;
+    if (is_private || !digest) return Finding::kAbsent;
+    if (ask_.errand == Errand::kErase) return index_.erase({key.hash}) ? Finding::kThere : Finding::kAbsent;
+
+    Places places;
+    for (const PermitRun& run : value->runs) {
+      const auto place = place_of_(run);
+      if (!place || (ask_.devices >> place->first & 1) == 0) return Finding::kOutOfReach;
+      places.push_back(*place);
+    }
+    part.size = value->size;
+    if (ask_.errand == Errand::kFind) return Finding::kThere;
+    // A touch too, lest it land on the entry's next value.
+    const EntryId id = value->entry.id();
+    if (!loans_.lend(index_, value->entry)) return std::nullopt;
+    index_.touch(value->entry);
+    const bool encloses = ask_.errand == Errand::kGet && key.takes(value->size);
+    encloses && !places.empty() ? draft_.lent.push_back(id) : loans_.take_back({&id, 1});
+    if (!encloses) return Finding::kThere;
+    part.digest = *digest;
+    enclose(places, part);
+    return Finding::kEnclosed;
+  }
+
+  void enclose(const Places& places, AnswerPart& part) {
+    for (const auto& [device, range] : places) {
+      part.offset += std::exchange(part.length, range.length);
+      DraftLetter& letter = letter_through(device);
+      letter.parts.push_back(part);
+      letter.ranges.push_back(range);
+    }
+  }
+
+  DraftLetter& letter_through(size_t device) {
+    const auto open = std::ranges::find_if(draft_.letters, [device](const DraftLetter& letter) {
+      return letter.device == device && letter.ranges.size() < kMostEnclosures;
+    });
+    return open != draft_.letters.end() ? *open : draft_.letters.emplace_back(DraftLetter{device});
+  }
+
+  const Index& index_;
+  Loans& loans_;
+  const PlaceOf& place_of_;
+  const size_t via_;
+  const Ask ask_;
+  DraftAnswer draft_;
+};
+
+}  // namespace
+
+DraftAnswer write_answer(const Index& index, Loans& loans, const PlaceOf& place_of, size_t via,
+                         ByteView note) {
+  if (note.size() < sizeof(Ask)) return {};
+  const auto ask = read_as<Ask>(note);
+  const ByteView keys = note.subspan(sizeof ask);
+  if (ask.errand < Errand::kFind || ask.errand > Errand::kErase || keys.size() % sizeof(AskedKey) != 0 ||
+      keys.size() > kMostAsked * sizeof(AskedKey)) {
+    return {};
+  }
+  return AnswerWriter(index, loans, place_of, via, ask).write(read_all<AskedKey>(keys));
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,100 @@
+#include "client/cache/sharing/epochs.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr int kAttempts = 64;  // each lost race is another's progress
+
+}  // namespace
+
+Epochs::Epochs(Lines& lines, NamespaceId space, std::optional<size_t> other) : lines_(lines), space_(space) {
+  const DeviceSet prompt = lines.prompt();
+  DeviceSet asked;
+  if (prompt.any()) asked.set(*members(prompt).begin());
+  if (other) asked.set(*other);
+  ask(asked & prompt);
+}
+
+Address Epochs::address_on(size_t device) const {
+  return lines_.layout(device).clear_epochs.at(raw(space_) % kClearEpochs);
+}
+
+void Epochs::ask(DeviceSet devices) {
+  for (const size_t device : members(devices)) {
+    const Range range{address_on(device), sizeof(ClearEpoch)};
+    lines_.send(device, Op::kLoad, bytes_of(range), this, [this, device](const ReplyView& reply) {
+      if (reply.payload.size() == sizeof(ClearEpoch)) seen_[device] = read_as<ClearEpoch>(reply.payload);
+      latest_ = std::max(latest_, reply.now);
+    });
+  }
+}
+
+void Epochs::offer(size_t device, ClearEpoch epoch) {
+  const Cas cas{address_on(device), raw(seen_[device]), raw(epoch)};
+  lines_.send(device, Op::kCas, bytes_of(cas), this, [this, device, epoch](const ReplyView& reply) {
+    if (reply.status != Status::kOk) return;
+    seen_[device] =
+        reply.payload.size() < sizeof(Miss) ? epoch : ClearEpoch{read_as<Miss>(reply.payload).seen};
+  });
+}
+
+void Epochs::spread(ClearEpoch epoch, bool needed) {
+  std::map<size_t, ClearEpoch> before;
+  for (int attempts = 0; attempts < kAttempts && before != seen_; ++attempts) {
+    before = seen_;
+    for (const auto& [device, seen] : before) {
+      if (seen < epoch) offer(device, epoch);
+    }
+    lines_.wait([needed] { return needed; });
+  }
+}
+
+ClearEpoch Epochs::highest() const {
+  ClearEpoch most{};
+  for (const auto& [device, epoch] : seen_) most = std::max(most, epoch);
+  return most;
+}
+
+// Counting would not do: a device that is gone or silent may have had the next number.
+ClearEpoch Epochs::unused() const {
+  const ClearEpoch now{static_cast<uint64_t>(latest_.time_since_epoch().count())};
+  return std::max(highest(), now) + (1 + lines_.loop().random() % UINT32_MAX);
+}
+
+bool Epochs::all_have(ClearEpoch epoch) const {
+  return std::ranges::all_of(seen_, [epoch](const auto& seen) { return seen.second >= epoch; });
+}
+
+std::optional<ClearEpoch> Epochs::present(ClearEpoch last_seen) {
+  const auto knows_none = [this] { return highest() == ClearEpoch{}; };
+  lines_.wait();
+  if (!knows_none() && all_have(std::max(highest(), last_seen))) return highest();
+  ask(lines_.prompt());
+  lines_.wait([this] { return seen_.empty(); });
+  if (knows_none() && !seen_.empty()) {
+    // On one device, so that hosts which begin together agree.
+    offer(seen_.begin()->first, unused());
+    lines_.wait(knows_none);
+  }
+  if (knows_none()) return std::nullopt;
+  spread(highest(), false);
+  return highest();
+}
+
+std::optional<ClearEpoch> Epochs::raise() {
+  const auto all_answer = [this] {
+    lines_.forget(this);
+    seen_.clear();
+    ask(lines_.prompt());
+    lines_.wait([] { return true; });
+    return !seen_.empty() && seen_.size() == lines_.in_pool().count();
+  };
+  lines_.wait([] { return true; });  // for those that are still being dialled
+  const bool heard_all = all_answer();
+  const ClearEpoch next = unused();
+  spread(next, true);
+  // A device that has lost its memory meanwhile may have been told the old epoch.
+  return heard_all && all_answer() && all_have(next) ? std::optional(next) : std::nullopt;
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,43 @@
+// One call's reading of a namespace's ClearEpoch, which every device keeps. model/epochs.pml checks the
+// rules.
+//
+// What always holds, once a clear has succeeded: each device has no epoch, or one that no key was hashed
+// with before that clear began. So any one device's answer will do.
+#pragma once
+
+#include <map>
+
+#include "client/cache/sharing/lines.h"
+
+namespace tenure::cache {
+
+class Epochs {
+ public:
+  // Asks the first device that answers promptly, since a host that clears may not yet know of the last. It
+  // asks `other` too, so that one which is behind is found.
+  Epochs(Lines& lines, NamespaceId space, std::optional<size_t> other = {});
+  Epochs(const Epochs&) = delete;
+  ~Epochs() { lines_.forget(this); }
+
+  // Waits, and tells the devices that are behind. Nothing if no device answers. One that has less than
+  // `last_seen` may have been restored, so the others are asked.
+  std::optional<ClearEpoch> present(ClearEpoch last_seen);
+  // Begins a new one. Nothing unless every device has it.
+  std::optional<ClearEpoch> raise();
+
+ private:
+  Address address_on(size_t device) const;
+  void ask(DeviceSet devices);
+  void offer(size_t device, ClearEpoch epoch);
+  void spread(ClearEpoch epoch, bool needed);
+  ClearEpoch highest() const;
+  ClearEpoch unused() const;
+  bool all_have(ClearEpoch epoch) const;
+
+  Lines& lines_;
+  const NamespaceId space_;
+  std::map<size_t, ClearEpoch> seen_;  // by device
+  DeviceTime latest_{};
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,63 @@
+#include "client/cache/sharing/hint_upkeep.h"
+
+#include "client/cache/sharing/hints.h"
+
+namespace tenure::cache {
+namespace {
+
+// A full bucket loses its oldest hint, which should be one whose holder has died.
+constexpr Duration kRefreshEvery = 1h;
+constexpr uint32_t kEntriesAtOnce = 1 << 14;
+
+}  // namespace
+
+bool HintUpkeep::step() {
+  const Instant now = lines_.loop().now();
+  if (lines_.in_pool() != pool_ || now >= all_doubted_at_ + kRefreshEvery) {
+    doubted_ = pool_ = lines_.in_pool();
+    all_doubted_at_ = now;
+  }
+  if (refreshing_.none()) {
+    refreshing_ = doubted_ & lines_.prompt();
+    doubted_ &= ~refreshing_;
+    next_ = EntryId{1};
+  }
+  if (refreshing_.any()) refresh_some();
+  return clear_departed() || refreshing_.any();
+}
+
+// The index is read after the hint, so a set that comes between changes the hint, and the clearing misses.
+bool HintUpkeep::clear_departed() {
+  const std::vector<KeyHash> hashes = loans_.take_departed(kMostHintsAtOnce);
+  if (hashes.empty()) return false;
+  Hints hints(lines_, hashes);
+  lines_.wait();
+  std::vector<size_t> wrong;
+  for (size_t at = 0; at < hashes.size(); ++at) {
+    if (hints.holder(at) == lines_.head() && !has(hashes[at])) wrong.push_back(at);
+  }
+  hints.clear(wrong);
+  return hashes.size() == kMostHintsAtOnce;
+}
+
+void HintUpkeep::refresh_some() {
+  std::vector<KeyHash> hashes;
+  const uint32_t end = std::min(raw(next_) + kEntriesAtOnce, index_.entries_used());
+  for (; raw(next_) < end && hashes.size() < kMostHintsAtOnce; next_ = next_ + 1) {
+    const IndexEntry& entry = index_.entry(next_);
+    if (!state::is_visible(entry.state) || !is_shared(entry.space)) continue;
+    const KeyHash hash{entry.hash[0], entry.hash[1]};
+    if (refreshing_[hint_device(hash, pool_)]) hashes.push_back(hash);
+  }
+  Hints hints(lines_, hashes);
+  lines_.wait();
+  std::vector<size_t> own;
+  for (size_t at = 0; at < hashes.size(); ++at) {
+    if (!hints.is_loaded(at)) doubt(hints.device(at));
+    if (hints.holder(at).value_or(lines_.head()) == lines_.head() && has(hashes[at])) own.push_back(at);
+  }
+  hints.publish(std::move(own));
+  if (raw(next_) >= index_.entries_used()) refreshing_.reset();
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,140 @@
+#include "client/cache/sharing/lender.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include "client/cache/sharing/answer_writer.h"
+#include "client/cache/sharing/hint_upkeep.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr Duration kPatience = 1s;
+constexpr Duration kRest = 50ms;
+constexpr Duration kRestBetweenBatches = 10ms;
+// A connection that only listens would never find out that the device's machine has gone.
+constexpr Duration kProbeEvery = 2s;
+
+class Desk : private Lines::Reader {
+ public:
+  Desk(Worker& worker, const Index& index, Loans& loans)
+      : index_(index), loans_(loans), lines_(worker, std::nullopt), hints_(lines_, index, loans) {
+    lines_.set_reader(this);
+    loans_.on_want([this] { ring(); });
+  }
+  Desk(const Desk&) = delete;
+  ~Desk() override { loans_.on_want(nullptr); }
+
+  void serve(const std::stop_token& stop, std::atomic<bool>& listens) {
+    const std::stop_callback wake(stop, [this] { ring(); });
+    net::Loop& loop = lines_.loop();
+    for (Instant probed = loop.now(); !stop.stop_requested();) {
+      lines_.begin({kPatience, kPatience, [stop] { return stop.stop_requested(); }});
+      listens = true;
+      if (loop.now() >= probed + kProbeEvery) {
+        probed = loop.now();
+        for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
+      }
+      const Duration rest = hints_.step() ? kRestBetweenBatches : kRest;
+      for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) loop.turn(end);
+    }
+  }
+
+ private:
+  // The values of one answer.
+  struct Loan {
+    Loan(Loans& from, std::vector<EntryId> lent) : loans(from), values(std::move(lent)) {}
+    Loan(const Loan&) = delete;
+    ~Loan() { loans.take_back(values); }
+
+    Loans& loans;
+    const std::vector<EntryId> values;
+  };
+  struct Sent {
+    size_t device = 0;
+    std::shared_ptr<const Loan> loan;
+    bool recalled = false;
+  };
+
+  void ring() const { eventfd_write(bell_.get(), 1); }
+
+  void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) override {
+    if (delivery.part == Delivery::Part::kEnded) {
+      for (const uint64_t number : read_all<uint64_t>(bytes)) sent_.erase(number);
+    } else if (delivery.part == Delivery::Part::kNote && delivery.from.box != kKeepersBox) {
+      answer(device, delivery, bytes);
+    }
+  }
+
+  void on_fresh_start(size_t device) override {
+    std::erase_if(sent_, [device](const auto& sent) { return sent.second.device == device; });
+    hints_.doubt(device);
+  }
+
+  void answer(size_t via, const Delivery& ask, ByteView note) {
+    const auto place_of = [this, prompt = lines_.prompt()](const PermitRun& run) {
+      const auto place = lines_.place_of(run);
+      return place && prompt[place->first] ? place : std::nullopt;
+    };
+    DraftAnswer draft = write_answer(index_, loans_, place_of, via, note);
+    const auto loan = std::make_shared<const Loan>(loans_, std::move(draft.lent));
+    for (const auto& [device, parts, ranges] : draft.letters) {
+      const uint64_t number = ++letters_;
+      if (!ranges.empty()) sent_[number] = {device, loan};
+      lines_.send(device, Op::kLetter,
+                  write_letter({ask.ticket, number, ask.from}, bytes_of_all(parts), ranges), this,
+                  [this, number](const ReplyView& reply) {
+                    if (reply.status != Status::kOk) sent_.erase(number);
+                  });
+    }
+  }
+
+  void recall_wanted() {
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+    const auto is_wanted = [wanted = loans_.wanted()](EntryId value) { return wanted.contains(value); };
+    for (auto& [number, sent] : sent_) {
+      if (sent.recalled || std::ranges::none_of(sent.loan->values, std::cref(is_wanted))) continue;
+      sent.recalled = true;
+      lines_.send(sent.device, Op::kRecall, bytes_of(number));
+    }
+  }
+
+  const Index& index_;
+  Loans& loans_;
+  Lines lines_;
+  HintUpkeep hints_;
+  const Fd bell_ = make_eventfd();
+  const std::unique_ptr<net::Loop::Watch> watch_ =
+      lines_.loop().watch(bell_.get(), [this] { recall_wanted(); });
+  uint64_t letters_ = 0;
+  std::map<uint64_t, Sent> sent_;  // by number, those of which a device may still read some
+};
+
+}  // namespace
+
+bool Lender::start() {
+  try {
+    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Lender::run, this));
+  } catch (const std::system_error&) {
+    return true;  // The process is at its limit of threads. Sets go on, and each tries again.
+  }
+  return listens_;
+}
+
+void Lender::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "lender");
+  // The desk outlasts a failure, since its loans must.
+  for (std::optional<Desk> desk; !stop.stop_requested();) {
+    try {
+      (desk ? *desk : desk.emplace(worker_, index_, loans_)).serve(stop, listens_);
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot answer other hosts for now: {}", error.what());
+      listens_ = true;
+      std::this_thread::sleep_for(kPatience);
+    }
+  }
+}
+
+}  // namespace tenure::cache

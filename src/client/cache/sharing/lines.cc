@@ -1,0 +1,272 @@
+#include "client/cache/sharing/lines.h"
+
+#include <fmt/core.h>
+
+#include "client/library/grant_reader.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr Duration kGrantLasts = 10ms;
+constexpr Duration kDialAgainAfter = 20ms;
+constexpr Duration kAskAgainAfter = 2s;  // a denial, since each is logged
+constexpr Duration kDeadAfter = 5s;
+constexpr Duration kLongestTurn = 20ms;
+constexpr int kTripsOfPatience = 4;
+
+}  // namespace
+
+class Lines::Line : private Link::Observer {
+ public:
+  Line(Lines& all, size_t device) : all_(all), device_(device) {}
+
+  void follow(const Ticket& ticket) {
+    const std::optional<Credential> next = ticket.removed      ? std::nullopt
+                                           : ticket.credential ? ticket.credential
+                                                               : credential_;
+    const bool is_same = credential_ && next && credential_->identity.same_tenancy(next->identity);
+    if (!is_same || endpoint_ != ticket.endpoint) hang_up(0s);
+    if (!is_same && all_.reader_ != nullptr) all_.reader_->on_fresh_start(device_);
+    credential_ = next;
+    endpoint_ = ticket.endpoint;
+    layout_ = Layout(ticket.blocks);
+  }
+
+  void tend(Instant now) {
+    if (!awaited_.empty() && is_silent_for(std::max(kDeadAfter, all_.waits_.timeout))) hang_up(0s);
+    drop_letter();
+    if (link_ || !credential_ || now < dial_at_) return;
+    quiet_since_ = now;
+    link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
+    awaited_.push_back({this, [this](const ReplyView& reply) { listening_ = reply.status == Status::kOk; }});
+  }
+
+  void drop_letter() {
+    if (in_letter_) hang_up(0s);
+  }
+
+  void send(Op op, ByteView payload, const void* owner, Handler handler) {
+    if (!listening_) return;
+    all_.moved_at_ = all_.loop_.now();
+    if (awaited_.empty()) quiet_since_ = all_.moved_at_;
+    progress_.reset();
+    awaited_.push_back({owner, std::move(handler), all_.moved_at_});
+    link_->send(op, payload, {});
+  }
+
+  void forget(const void* owner) {
+    for (Awaited& awaited : awaited_) {
+      if (awaited.owner == owner) awaited.handler = nullptr;
+    }
+  }
+
+  // On a thin link, one frame can take longer than the patience.
+  void note_part_of_frame(Instant now) {
+    if (!link_ || (awaited_.empty() && !in_letter_) || now < quiet_since_ + kLongestTurn) return;
+    const uint64_t progress = link_->progress();
+    if (std::exchange(progress_, progress).value_or(progress) != progress)
+      quiet_since_ = all_.moved_at_ = now;
+  }
+
+  bool is_silent_for(Duration time) const { return all_.looked_at_ >= quiet_since_ + time; }
+  bool is_prompt() const { return listening_ && (awaited_.empty() || !is_silent_for(all_.patience())); }
+  bool has_handlers() const {
+    return std::ranges::any_of(awaited_, [](const Awaited& awaited) { return awaited.handler != nullptr; });
+  }
+  bool is_of(uint64_t era) const {
+    return credential_ && (raw(credential_->identity.device) ^ raw(credential_->identity.incarnation)) == era;
+  }
+  Instant quiet_since() const { return quiet_since_; }
+  Status obstacle() const { return obstacle_; }
+  const Layout& layout() const { return layout_; }
+
+ private:
+  struct Awaited {
+    const void* owner = nullptr;
+    Handler handler;
+    Instant sent_at{};
+  };
+
+  Greeting greeting() const override { return {.range = endpoint_.range}; }
+
+  void on_open(const DeviceInfo& /*device*/) override {
+    if (!link_->features().has(Feature::kLetters)) return on_close(Status::kBadRequest, {});
+    const unsigned first = 1 + raw(all_.grant_.slot) * kBoxesPerSlot;
+    link_->send(Op::kListen, bytes_of(all_.seat_ ? kKeepersBox + (first + *all_.seat_) : kKeepersBox), {});
+    quiet_since_ = awaited_.front().sent_at = all_.loop_.now();
+  }
+
+  void on_reply(const ReplyView& reply) override {
+    reply.status == Status::kRung ? take_delivery(reply.payload) : take_answer(reply);
+    quiet_since_ = all_.moved_at_ = all_.loop_.now();
+    progress_.reset();
+  }
+
+  void take_delivery(ByteView payload) {
+    if (payload.size() < sizeof(Delivery)) return hang_up(kDialAgainAfter);
+    const auto delivery = read_as<Delivery>(payload);
+    if (delivery.part != Delivery::Part::kEnded) in_letter_ = delivery.bytes_to_come > 0;
+    if (all_.reader_ != nullptr)
+      all_.reader_->on_delivery(device_, delivery, payload.subspan(sizeof delivery));
+  }
+
+  void take_answer(const ReplyView& reply) {
+    if (awaited_.empty()) return hang_up(kDialAgainAfter);
+    const Awaited awaited = std::move(awaited_.front());
+    awaited_.pop_front();
+    if (awaited.sent_at >= all_.began_) {
+      const Duration trip = all_.loop_.now() - awaited.sent_at;
+      all_.quickest_trip_ = std::min(all_.quickest_trip_.value_or(trip), trip);
+    }
+    obstacle_ = Status::kOk;
+    if (awaited.handler) awaited.handler(reply);
+    const bool has_listened = reply.status == Status::kOk || reply.status == Status::kDenied;
+    if (awaited.owner == this && has_listened && all_.reader_ != nullptr)
+      all_.reader_->on_fresh_start(device_);
+    // These two are about a letter's receiver.
+    if (reply.status != Status::kOk && reply.status != Status::kMismatch && reply.status != Status::kNoMemory)
+      on_close(reply.status, reply.cause);
+  }
+
+  void on_close(Status status, FenceCause /*cause*/) override {
+    obstacle_ = status;
+    const bool is_refused = status == Status::kDenied || status == Status::kBadRequest;
+    hang_up(is_refused || status == Status::kFenced ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
+  }
+
+  void hang_up(Duration rest) {
+    dial_at_ = rest == 0s ? Instant() : all_.loop_.now() + rest;
+    if (!link_) return;
+    link_->abandon();
+    link_.reset();
+    awaited_.clear();
+    progress_.reset();
+    listening_ = in_letter_ = false;
+    if (all_.reader_ != nullptr) all_.reader_->on_break(device_);
+  }
+
+  Lines& all_;
+  const size_t device_;
+  Endpoint endpoint_;
+  std::optional<Credential> credential_;
+  Layout layout_;
+  std::unique_ptr<Link> link_;
+  std::deque<Awaited> awaited_;
+  std::optional<uint64_t> progress_;  // the link's, since the last whole frame either way
+  Instant quiet_since_{};
+  Instant dial_at_{};
+  Status obstacle_ = Status::kBroken;
+  bool listening_ = false;
+  bool in_letter_ = false;
+};
+
+Lines::Lines(Worker& worker, std::optional<unsigned> seat) : worker_(worker), seat_(seat) {}
+Lines::~Lines() = default;
+
+void Lines::follow_grant() {
+  granted_at_ = began_;
+  if (!library::GrantReader::update(worker_, grant_)) return;
+  for (size_t device = 0; device < grant_.devices.size(); ++device) {
+    if (device == lines_.size()) lines_.push_back(std::make_unique<Line>(*this, device));
+    lines_[device]->follow(grant_.devices[device]);
+    in_pool_[device] = !grant_.devices[device].removed;
+  }
+}
+
+void Lines::begin(Waits waits, bool needs_latest_grant) {
+  waits_ = std::move(waits);
+  began_ = asked_at_ = loop_.now();
+  interrupted_ = false;
+  turn(began_);
+  if (needs_latest_grant || began_ >= granted_at_ + kGrantLasts) follow_grant();
+  for (const auto& line : lines_) line->tend(began_);
+  wait([this] { return prompt().none(); });
+}
+
+void Lines::end() {
+  for (const auto& line : lines_) line->drop_letter();
+  loop_.flush();
+}
+
+DeviceSet Lines::prompt() const {
+  DeviceSet found;
+  for (const size_t device : members(in_pool_)) found[device] = lines_[device]->is_prompt();
+  return found;
+}
+
+const Layout& Lines::layout(size_t device) const { return lines_[device]->layout(); }
+
+uint64_t Lines::pool_bytes() const {
+  return grant_.devices.empty()
+             ? 0
+             : (grant_.devices.back().first_block + grant_.devices.back().blocks) * kBlockBytes;
+}
+
+std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) const {
+  for (const size_t device : members(in_pool_)) {
+    const uint64_t block = run.permit.block - grant_.devices[device].first_block;
+    if (block >= grant_.devices[device].blocks || !lines_[device]->is_of(run.permit.era)) continue;
+    return std::pair(device,
+                     Range{Address{block * kBlockBytes + run.offset}, run.length, Word(run.permit.word)});
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> Lines::refusal() const {
+  const auto some_device_says = [this](Status status) {
+    return std::ranges::any_of(lines_, [&](const auto& line) { return line->obstacle() == status; });
+  };
+  if (some_device_says(Status::kOk)) return std::nullopt;
+  if (some_device_says(Status::kDenied)) {
+    return fmt::format(
+        "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in every "
+        "device's cluster.toml",
+        raw(head()));
+  }
+  if (some_device_says(Status::kBadRequest))
+    return "the pool's devices have no pool-wide cache: upgrade them";
+  return std::nullopt;
+}
+
+void Lines::send(size_t device, Op op, ByteView payload, const void* owner, Handler handler) {
+  lines_[device]->send(op, payload, owner, std::move(handler));
+}
+
+void Lines::forget(const void* owner) {
+  for (const auto& line : lines_) line->forget(owner);
+}
+
+Duration Lines::patience() const {
+  return std::min(waits_.patience + kTripsOfPatience * quickest_trip_.value_or(0s), waits_.timeout);
+}
+
+void Lines::turn(Instant until) {
+  const Instant now = loop_.now();
+  loop_.turn(std::min(until, now + kLongestTurn));
+  for (const auto& line : lines_) line->note_part_of_frame(now);
+  looked_at_ = now;
+  if (now < asked_at_ + kInterruptCheck) return;
+  asked_at_ = now;
+  interrupted_ = waits_.interrupted();
+}
+
+void Lines::wait(const std::function<bool()>& needs_more) {
+  while (!interrupted_) {
+    const Duration limit = needs_more() ? waits_.timeout : patience();
+    Instant until{};
+    for (const auto& line : lines_) {
+      if (line->has_handlers()) until = std::max(until, line->quiet_since() + limit);
+    }
+    if (looked_at_ >= until) return;
+    turn(until);
+  }
+}
+
+bool Lines::wait_for_letters(bool needed) {
+  const Instant until = moved_at_ + (needed ? waits_.timeout : patience());
+  if (interrupted_ || looked_at_ >= until) return false;
+  turn(until);
+  return true;
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,96 @@
+// One box's connections for letters and hints, one to each device, for one thread at a time. They have a loop
+// of their own, so they move only while that thread turns it, and no other thread touches its buffers.
+#pragma once
+
+#include <deque>
+
+#include "client/cache/keeper_link.h"
+#include "client/worker/device_set.h"
+#include "core/net/loop.h"
+#include "core/protocol/grant.h"
+#include "core/protocol/layout.h"
+#include "core/protocol/letters.h"
+#include "tenure/tenure.h"
+
+namespace tenure::cache {
+
+using worker::DeviceSet;
+using worker::members;
+
+inline constexpr BoxNumber kKeepersBox{0};
+inline constexpr unsigned kBoxesPerSlot = 8;
+
+class Lines {
+ public:
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) = 0;
+    // Nothing more will come of the letters that were on their way here.
+    virtual void on_break(size_t /*device*/) {}
+    // No more will be read of any letter that was sent from here.
+    virtual void on_fresh_start(size_t /*device*/) {}
+  };
+  using Handler = std::function<void(const ReplyView&)>;
+  struct Waits {
+    Duration patience{};  // for an answer that a call can do without, on a quick link
+    Duration timeout{};   // for one that it needs
+    Interrupted interrupted;
+  };
+
+  // `seat` is which of its slot's boxes this is. The keeper's has none.
+  Lines(Worker& worker, std::optional<unsigned> seat);
+  ~Lines();
+
+  // Catches up with the agent and the devices, and dials where it has no connection.
+  void begin(Waits waits, bool needs_latest_grant = false);
+  // Hangs up on letters that nobody will read, and sends what is queued.
+  void end();
+  void set_reader(Reader* reader) { reader_ = reader; }
+
+  Head head() const { return grant_.head; }
+  DeviceSet in_pool() const { return in_pool_; }
+  DeviceSet prompt() const;  // where it listens, and no reply is overdue
+  const Layout& layout(size_t device) const;
+  uint64_t pool_bytes() const;
+  // The run's device, and its place there. Nothing if it is of an earlier era.
+  std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
+  // Why no device lets it listen, if that takes an operator to mend.
+  std::optional<std::string> refusal() const;
+
+  // The handler runs in a later turn, unless the connection breaks or its `owner` is forgotten first.
+  void send(size_t device, Op op, ByteView payload, const void* owner = nullptr, Handler handler = nullptr);
+  void forget(const void* owner);
+  // Until every handler has run, or its device has been silent for the patience; or, while `needs_more`, for
+  // the timeout.
+  void wait(const std::function<bool()>& needs_more = [] { return false; });
+  // One turn. False if the caller is interrupted, or nothing had come for the patience or else the timeout.
+  bool wait_for_letters(bool needed);
+  bool is_interrupted() const { return interrupted_; }
+  net::Loop& loop() { return loop_; }
+
+ private:
+  class Line;
+
+  void follow_grant();
+  Duration patience() const;
+  void turn(Instant until);
+
+  Worker& worker_;
+  const std::optional<unsigned> seat_;
+  net::Loop loop_;
+  Grant grant_;
+  DeviceSet in_pool_;
+  Instant granted_at_{};
+  std::vector<std::unique_ptr<Line>> lines_;  // by device
+  Reader* reader_ = nullptr;
+  Waits waits_;
+  Instant began_{};
+  Instant looked_at_{};  // whatever had come by then has been read, so a pause of this process blames nobody
+  Instant moved_at_{};
+  Instant asked_at_{};  // whether the caller is interrupted
+  bool interrupted_ = false;
+  std::optional<Duration> quickest_trip_;
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,231 @@
+#include "client/cache/sharing/shared_space.h"
+
+#include "client/cache/call.h"
+#include "client/cache/parts.h"
+#include "client/cache/reading.h"
+#include "client/cache/sharing/epochs.h"
+#include "client/cache/sharing/inquiry.h"
+#include "client/cache/writing.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr int kPatienceInTimeout = 10;
+
+template <typename Item>
+std::vector<std::string_view> keys_of(std::span<Item> items) {
+  std::vector<std::string_view> keys(items.size());
+  std::ranges::transform(items, keys.begin(), &Item::key);
+  return keys;
+}
+
+void take_back(std::span<CacheGet> items) {
+  for (CacheGet& item : items) {
+    if (std::exchange(item.loaded, false)) blank(item.parts, item.size.value_or(0));
+    item.size.reset();
+  }
+}
+
+}  // namespace
+
+// Some of a call's keys, under one epoch.
+struct SharedSpace::Batch {
+  // Sends for the hints.
+  Batch(Lines& borrowed, HostAccess& host, const KeyNames& under, Keys keys, size_t start, Hinted hinted,
+        Duration patience)
+      : lines(borrowed),
+        board(host.switchboard()),
+        view(host.view()),
+        names(under),
+        first(start),
+        count(std::min(kMostHintsAtOnce, keys.size() - start)),
+        hints(lines, sort_out(keys, hinted, patience)) {}
+
+  std::span<const KeyHash> sort_out(Keys keys, Hinted hinted, Duration patience) {
+    for (size_t at = first; at < first + count; ++at) {
+      const HashedKey name = names.shared(keys[at]);
+      if (auto found =
+              hinted != Hinted::kAll && view.index ? view.index->find(name, patience) : std::nullopt) {
+        here.emplace_back(at, std::move(*found));
+      } else {
+        elsewhere.push_back(at);
+        hashes.push_back(name.hash);
+      }
+    }
+    return hashes;
+  }
+
+  // In the order of `elsewhere`. `items` are the call's, if it is a get.
+  std::vector<Sought> ask_holders(Errand errand, std::span<CacheGet> items = {}) {
+    std::vector<Sought> sought(hashes.size());
+    for (size_t at = 0; at < sought.size(); ++at) {
+      sought[at].asked.hash = hashes[at];
+      if (items.empty()) continue;
+      const CacheGet& item = items[elsewhere[at]];
+      const uint64_t room = size_of(item.parts);
+      sought[at] = {{hashes[at], item.exact ? room : 0, room}, item.parts};
+    }
+    inquire(lines, board, hints, errand, sought);
+    return sought;
+  }
+
+  Lines& lines;
+  Switchboard& board;
+  const HostAccess::IndexAndWorker view;
+  const KeyNames names;
+  const size_t first;  // this and the other places are among the call's keys
+  const size_t count;
+  std::vector<std::pair<size_t, Location>> here;
+  std::vector<size_t> elsewhere;
+  std::vector<KeyHash> hashes;  // this and the hints are of those elsewhere
+  Hints hints;
+};
+
+SharedSpace::SharedSpace(const CacheOptions& options)
+    : options_(options), id_(shared_id_of(options.name_space)) {}
+
+void SharedSpace::with_lines(HostAccess& host, const std::function<void(Lines&)>& use,
+                             bool needs_latest_grant) {
+  Worker* const worker = host.view().worker;
+  if (worker == nullptr) return;
+  std::optional<std::string> trouble;
+  try {
+    const Switchboard::Borrowed lines = host.switchboard().borrow(*worker, host.interrupted());
+    if (!lines) return;
+    lines->begin({options_.timeout / kPatienceInTimeout, options_.timeout, host.interrupted()},
+                 needs_latest_grant);
+    use(*lines);
+    trouble = lines->refusal();
+  } catch (const std::system_error& error) {
+    trouble = error.what();
+  }
+  if (!warned_.exchange(trouble.has_value()) && trouble && options_.warn) {
+    const std::string text = "the pool-wide cache is out of reach for now: " + *trouble;
+    Call::call_back([&] { options_.warn(text); });
+  }
+}
+
+void SharedSpace::open(HostAccess& host) {
+  with_lines(host, [this](Lines& lines) {
+    if (const std::optional<std::string> why = lines.refusal()) Error(Failure::kUnavailable, *why).raise();
+    last_epoch_ = Epochs(lines, id_).present({}).value_or(ClearEpoch{});
+  });
+}
+
+size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Hinted hinted, const Step& finish,
+                               const Step& meanwhile) {
+  size_t done = 0;
+  if (keys.empty()) return done;
+  with_lines(host, [&](Lines& lines) {
+    // Any epoch that a device gives during the call will do for all of it.
+    for (std::optional<ClearEpoch> confirmed;
+         done < keys.size() && lines.prompt().any() && !lines.is_interrupted();) {
+      const ClearEpoch epoch = confirmed.value_or(last_epoch_);
+      Batch batch(lines, host, KeyNames(options_, epoch), keys, done, hinted, options_.timeout / 2);
+      std::optional<Epochs> epochs;
+      if (!confirmed)
+        epochs.emplace(lines, id_,
+                       batch.hashes.empty() ? std::nullopt : std::optional(batch.hints.device(0)));
+      lines.loop().flush();
+      if (meanwhile) meanwhile(batch);
+      if (epochs) confirmed = epochs->present(epoch);
+      if (!confirmed) return;
+      if (confirmed != epoch) {
+        last_epoch_ = *confirmed;
+        continue;
+      }
+      lines.wait();
+      finish(batch);
+      done += batch.count;
+    }
+  });
+  return done;
+}
+
+void SharedSpace::set(HostAccess& host, std::span<CacheSet> items) {
+  for (CacheSet& item : items) item.stored = false;
+  in_batches(host, keys_of(items), Hinted::kAll, [&](Batch& batch) {
+    set_values(host, options_, batch.names, items.subspan(batch.first, batch.count));
+    std::vector<size_t> stored;
+    for (size_t at = 0; at < batch.count; ++at) {
+      if (items[batch.first + at].stored) stored.push_back(at);
+    }
+    batch.hints.publish(std::move(stored));
+  });
+}
+
+void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
+  for (CacheGet& item : items) item.loaded = false;
+  const auto load_own = [&](Batch& batch) {
+    take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
+    std::vector<CacheGet*> own;
+    for (const auto& [at, location] : batch.here) own.push_back(&items[at]);
+    load_values(host, batch.view, options_, batch.names, own);
+  };
+  const auto load_others = [&](Batch& batch) {
+    for (size_t at = 0; const Sought& key : batch.ask_holders(Errand::kGet, items)) {
+      CacheGet& item = items[batch.elsewhere[at++]];
+      item.loaded = key.finding == Finding::kEnclosed;
+      if (key.finding >= Finding::kThere) item.size = key.size;
+    }
+  };
+  take_back(items.subspan(in_batches(host, keys_of(items), Hinted::kThoseNotHere, load_others, load_own)));
+  const uint64_t hits = std::ranges::count(items, true, &CacheGet::loaded);
+  host.count_gets(host.view().index.get(), hits, items.size() - hits);
+}
+
+std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {
+  std::vector<std::optional<uint64_t>> sizes(keys.size());
+  in_batches(host, keys, Hinted::kThoseNotHere, [&](Batch& batch) {
+    for (const auto& [at, location] : batch.here) {
+      if (use) batch.view.index->touch(location.entry);
+      sizes[at] = location.size;
+    }
+    const std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
+    for (size_t at = 0; at < found.size(); ++at) {
+      if (found[at].finding == Finding::kThere) sizes[batch.elsewhere[at]] = found[at].size;
+    }
+  });
+  return sizes;
+}
+
+std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys keys) {
+  std::vector<std::optional<unsigned>> heads(keys.size());
+  in_batches(host, keys, Hinted::kThoseNotHere, [&](Batch& batch) {
+    for (const auto& [at, location] : batch.here) heads[at] = raw(batch.lines.head());
+    for (size_t at = 0; at < batch.elsewhere.size(); ++at) {
+      const std::optional<Head> holder = batch.hints.holder(at);
+      if (holder && holder != batch.lines.head() && !batch.board.shuns(*holder))
+        heads[batch.elsewhere[at]] = raw(*holder);
+    }
+  });
+  return heads;
+}
+
+std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys) {
+  std::vector<std::optional<bool>> outcomes(keys.size());
+  in_batches(host, keys, Hinted::kAll, [&](Batch& batch) {
+    std::vector<bool> was_here(batch.count);
+    const bool has_index = host.erase_in(options_, [&](const Index& index) {
+      for (size_t at = 0; at < batch.count; ++at) was_here[at] = index.erase({batch.hashes[at], id_});
+    });
+    const std::vector<Sought> found = batch.ask_holders(Errand::kErase);
+    for (size_t at = 0; at < batch.count && has_index; ++at) {
+      if (found[at].finding != Finding::kOutOfReach)
+        outcomes[batch.first + at] = was_here[at] || found[at].finding == Finding::kThere;
+    }
+  });
+  return outcomes;
+}
+
+bool SharedSpace::clear(HostAccess& host) {
+  // That only frees the room. Other hosts' values wait for their eviction, where nobody can name them.
+  host.erase_in(options_, [this](const Index& index) { index.clear(id_); });
+  std::optional<ClearEpoch> raised;
+  with_lines(
+      host, [&](Lines& lines) { raised = Epochs(lines, id_).raise(); }, true);
+  if (raised) last_epoch_ = *raised;
+  return raised.has_value();
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,139 @@
+#include <gtest/gtest.h>
+
+#include "client/cache/digest.h"
+#include "client/cache/sharing/answers.h"
+#include "client/cache/sharing/hints.h"
+#include "client/cache/sharing/testing.h"
+
+namespace tenure::cache {
+namespace {
+
+using enum Finding;
+
+class Lending : public testing::Test, public TestHolder {};
+
+TEST_F(Lending, APrivateValueCannotBeAskedForEvenByItsHash) {
+  ASSERT_TRUE(put(name("k"), 100));
+  for (const Errand errand : {Errand::kFind, Errand::kTouch, Errand::kGet, Errand::kErase}) {
+    const DraftLetter letter = answer(errand, name("k")).letters.at(0);
+    EXPECT_EQ(std::tuple(letter.parts.at(0).finding, letter.parts[0].size, letter.ranges.size()),
+              std::tuple(kAbsent, 0U, 0U));
+  }
+  EXPECT_EQ(present("k"), "k");
+}
+
+TEST_F(Lending, LentBytesAreNotReusedUntilTheirLettersHaveEnded) {
+  supply.share = 1;
+  ASSERT_TRUE(put(shared_name("k"), kBlockBytes));
+  const DraftAnswer first = answer(Errand::kGet, shared_name("k"));
+  const DraftAnswer second = answer(Errand::kGet, shared_name("k"));
+  for (const DraftAnswer* ending : {&first, &second}) {
+    EXPECT_FALSE(set("p", 1));
+    store->close();  // which waits for no local reader
+    EXPECT_FALSE(set("p", 1));
+    EXPECT_EQ(store->loans().wanted(), std::set{ending->lent.at(0)});
+    store->loans().take_back(ending->lent);
+  }
+  EXPECT_TRUE(set("p", kBlockBytes));
+}
+
+TEST_F(Lending, AReplacedValueIsNotCalledBackWhileThereIsOtherRoom) {
+  ASSERT_TRUE(put(shared_name("k"), 100));
+  const Range lent = answer(Errand::kGet, shared_name("k")).letters.at(0).ranges.at(0);
+  for (int sets = 0; sets < 3; ++sets) {
+    ASSERT_TRUE(put(shared_name("k"), 100));
+    EXPECT_NE(answer(Errand::kGet, shared_name("k")).letters.at(0).ranges.at(0).address, lent.address);
+  }
+  EXPECT_TRUE(store->loans().wanted().empty());
+}
+
+TEST_F(Lending, AValueOnADeviceThatTheAskerLacksKeepsItsHint) {
+  ASSERT_TRUE(put(shared_name("k"), 100));
+  EXPECT_EQ(answer(Errand::kGet, shared_name("k"), 0b10).letters.at(0).parts.at(0).finding, kOutOfReach);
+}
+
+// One key, with room for eight bytes, is asked of head 1.
+class Asking : public testing::Test {
+ protected:
+  Asking() { answers_.expect(7, Head{1}, Errand::kGet, std::array{&key_}); }
+
+  static AnswerPart part(uint64_t offset, uint64_t length, uint64_t size = 6) {
+    const std::array value{bytes_of_all(std::string_view("abcdef"))};
+    return {0, kEnclosed, size, digest_of<const std::byte>(value, 6), offset, length};
+  }
+  void letter(size_t device, const AnswerPart& part, std::string_view bytes,
+              Delivery label = {7, 0, {Head{1}}}) {
+    label.bytes_to_come = part.length;
+    answers_.take(device, label, bytes_of(part));
+    label.part = Delivery::Part::kBytes;
+    answers_.take(device, label, bytes_of_all(bytes));
+  }
+  std::string outcome() {
+    answers_.finish();
+    std::ranges::replace(buffer_, '\0', '0');
+    return (key_.finding == kEnclosed ? "hit " : "miss ") + buffer_;
+  }
+
+  std::string buffer_ = "........";
+  std::span<std::byte> room_ = std::as_writable_bytes(std::span(buffer_));
+  Sought key_{{.most = 8}, {&room_, 1}};
+  Answers answers_{1 << 20};
+};
+
+TEST_F(Asking, AValueComesThroughSeveralDevicesInAnyOrder) {
+  letter(1, part(4, 2), "ef");
+  EXPECT_FALSE(answers_.are_complete());
+  letter(0, part(0, 4), "abcd");
+  EXPECT_TRUE(answers_.are_complete());
+  EXPECT_EQ(outcome(), "hit abcdef..");
+}
+
+TEST_F(Asking, OtherTicketsAndSendersAreIgnored) {
+  letter(0, part(0, 6), "abcdef", {8, 0, {Head{1}}});
+  letter(0, part(0, 6), "abcdef", {7, 0, {Head{2}}});
+  EXPECT_EQ(outcome(), "miss ........");
+}
+
+TEST_F(Asking, WrongBytesAreZeroed) {
+  letter(0, part(0, 6), "abcdeX");
+  EXPECT_EQ(outcome(), "miss 000000..");
+}
+
+TEST_F(Asking, ALetterThatIsCutShortMissesAtOnce) {
+  letter(0, part(0, 6), "abc");
+  answers_.take(0, {7, 0, {Head{1}}, Delivery::Part::kCutShort}, {});
+  EXPECT_TRUE(answers_.are_complete());
+  EXPECT_EQ(outcome(), "miss 000000..");
+}
+
+TEST_F(Asking, AValueLargerThanItsRoomIsRefused) {
+  letter(0, part(0, 9, 9), "abcdefghi");
+  EXPECT_EQ(outcome(), "miss ........");
+}
+
+TEST_F(Asking, APartPastItsValuesEndIsRefused) {
+  letter(0, part(5, 2), "fg");
+  EXPECT_EQ(outcome(), "miss ........");
+}
+
+TEST(HintDevice, OnlyTheKeysOfADeviceThatLeavesMove) {
+  const DeviceSet all = DeviceSet().set();
+  std::array<int, kMaxDevices> counts{};
+  for (size_t key = 0; key < 200 * counts.size(); ++key) {
+    const KeyHash hash = TestHolder::shared_name(std::to_string(key)).hash;
+    const size_t device = hint_device(hash, all);
+    ++counts.at(device);
+    ASSERT_EQ(hint_device(hash, DeviceSet(all).reset(3)) == device, device != 3);
+  }
+  EXPECT_GT(std::ranges::min(counts), 140);
+}
+
+// Hosts of different releases must agree on it.
+TEST(SharedNames, AreAsTheFormatSays) {
+  const CacheOptions options{.name_space = "llama", .shared = true};
+  EXPECT_EQ(KeyNames(options, ClearEpoch{5}).shared("key").hash,
+            (KeyHash{0xfad5558912da8738, 0x1c6acb6c57d38d5d}));
+}
+
+}  // namespace
+}  // namespace tenure::cache

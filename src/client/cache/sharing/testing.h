@@ -1,0 +1,38 @@
+// A keeper's store with shared values, all on device 0.
+#pragma once
+
+#include "client/cache/names.h"
+#include "client/cache/sharing/answer_writer.h"
+#include "client/cache/testing.h"
+
+namespace tenure::cache {
+
+struct TestHolder : TestCache {
+  static HashedKey shared_name(std::string_view key) {
+    return KeyNames(CacheOptions{.shared = true}).shared(key);
+  }
+
+  bool put(const HashedKey& name, uint64_t size) {
+    const std::optional<EntryRef> reserved = store->reserve(name, size);
+    if (!reserved) return false;
+    if (const auto location = index->locate(*reserved)) index->note_digest(*location, 1);
+    finish(*reserved);
+    return true;
+  }
+
+  DraftAnswer answer(ByteView note) {
+    const auto place_of = [](const PermitRun& run) {
+      const Address address{run.permit.block * kBlockBytes + run.offset};
+      return std::optional(std::pair(size_t{0}, Range{address, run.length, Word(run.permit.word)}));
+    };
+    return write_answer(*index, store->loans(), place_of, 0, note);
+  }
+
+  DraftAnswer answer(Errand errand, const HashedKey& name, uint64_t devices = 1) {
+    Bytes note = copy_of(bytes_of(Ask{errand, devices}));
+    append(note, bytes_of(AskedKey{name.hash, 0, UINT64_MAX}));
+    return answer(note);
+  }
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,52 @@
+#include "device/memory/cache_area.h"
+
+namespace tenure::device {
+
+CacheArea::CacheArea(const Memory& memory, Staging& staging, const Members& members)
+    : memory_(memory),
+      staging_(staging),
+      members_(members),
+      words_(memory.map(memory.plan().cache_area)),
+      backed_(memory.plan().cache_area.bytes / kPageBytes) {}
+
+uint64_t* CacheArea::word_at(Address address) {
+  const uint64_t offset = raw(address) - raw(memory_.layout().clear_epochs.start);
+  if (bool& backed = backed_[offset / kPageBytes]; !get(backed)) {
+    if (!memory_.allocate_file(memory_.plan().cache_area.offset + round_down(offset, kPageBytes), kPageBytes))
+      return nullptr;
+    put(backed, true);
+  }
+  return words_.as<uint64_t>(offset);
+}
+
+Status CacheArea::load(const Call& call, const Range& range, std::span<std::byte> out) {
+  const Status status = call.verdict(members_.has(call.caller));
+  staging_.note(call, call.record(Op::kLoad, status, raw(range.address), range.length));
+  for (Answer words(out); status == Status::kOk && words.size() < out.size();) {
+    const uint64_t* word = word_at(range.address + words.size());
+    words.append(word != nullptr ? get(*word) : 0);
+  }
+  return status;
+}
+
+bool CacheArea::allows(const Caller& caller, const Cas& cas) const {
+  if (memory_.layout().clear_epochs.contains(cas.address)) return cas.desired >= cas.expect;
+  return cas.desired == 0 || CacheHint(cas.desired).head() == caller.head;
+}
+
+void CacheArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses) {
+  const auto note = [&](Status status, uint64_t seen) {
+    staging_.note(call, call.record(Op::kCas, status, raw(cas.address), 1));
+    if (status != Status::kOk) misses.append(Miss{.index = index, .status = status, .seen = seen});
+  };
+  const Status verdict = call.verdict(members_.has(call.caller) && allows(call.caller, cas));
+  if (verdict != Status::kOk) return note(verdict, 0);
+  uint64_t* const word = word_at(cas.address);
+  if (word == nullptr) return note(Status::kNoMemory, 0);
+  const SpinGuard guard(locks_[raw(cas.address) / sizeof(HintBucket) % locks_.size()]);
+  const uint64_t seen = get(*word);
+  note(seen == cas.expect ? Status::kOk : Status::kMismatch, seen);
+  if (seen == cas.expect) put(*word, cas.desired);
+}
+
+}  // namespace tenure::device

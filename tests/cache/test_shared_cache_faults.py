@@ -1,0 +1,147 @@
+"""Whatever befalls a holder, an asker or a device, a get hits rightly or misses, and sees no other bytes."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from faults import dead, paused
+from harness import pause, wait_until
+from sharing import HeldGet, spawn_member, start_members
+from values import KIB, MIB, value_of
+
+SIZE = 40 * MIB  # far more than a connection's buffers hold, on each of two devices
+
+
+@pytest.fixture
+def devices():
+    return 2
+
+
+@pytest.fixture
+def members(configure, transport, devices):
+    return start_members(configure, devices=devices, transport=transport)
+
+
+@pytest.fixture
+def holder(members, open_cache):
+    return open_cache(members, 0, shared=True, capacity=SIZE)
+
+
+@pytest.fixture
+def asker(members, open_cache):
+    return open_cache(members, 1, shared=True)
+
+
+@pytest.fixture
+def held(members, holder, asker, tmp_path):
+    assert holder.set("key", value_of(1, SIZE))
+    return HeldGet(spawn_member(members, 1), tmp_path / "buffer", "key", SIZE)
+
+
+@contextlib.contextmanager
+def keeper_paused(cache):
+    pid = cache.stats().keeper_pid
+    pause(pid)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def shares_again(holder, asker):
+    wait_until(lambda: holder.set("after", b"recovery") and asker.get("after") == b"recovery")
+
+
+def kill_keeper(members, holder):
+    os.kill(holder.stats().keeper_pid, signal.SIGKILL)
+
+
+def fence_holder(members, holder):
+    members.tenure("fence", 0)
+
+
+def fence_asker(members, holder):
+    members.tenure("fence", 1)
+
+
+def restart_devices(members, holder):
+    for device in members.devices:
+        device.restart()
+
+
+def evict(members, holder):
+    """The set that follows every fault does it."""
+
+
+@pytest.mark.parametrize("devices", [1, 2])
+@pytest.mark.parametrize("fault", [kill_keeper, fence_holder, fence_asker, restart_devices, evict])
+def test_no_other_bytes_arrive_after_a_fault_in_mid_transfer(members, holder, asker, held, fault):
+    fault(members, holder)
+    secret = b"secret.."
+    wait_until(lambda: holder.set("next", secret * (SIZE // len(secret))))
+    if len(members.devices) == 1:  # so the bytes come in order, and a get that went on would stop at the end
+        held.allow(SIZE - 4 * KIB)
+        wait_until(lambda: (arrived := held.arrived()) == bytes(len(arrived)) or secret in arrived)
+        assert held.arrived().find(secret) == -1
+    assert held.finish() is None
+    assert held.arrived().count(0) == SIZE
+    shares_again(holder, asker)
+    members.audit()
+
+
+def test_a_transfer_that_has_begun_needs_no_holder(holder, held):
+    with keeper_paused(holder):
+        assert held.finish() == SIZE
+    assert held.arrived() == value_of(1, SIZE)
+
+
+@pytest.mark.parametrize("fate", ["pause", "kill"])
+def test_an_asker_that_stops_costs_its_holder_no_set(holder, held, fate):
+    getattr(held.user, fate)()
+    assert holder.set("next", value_of(2, SIZE))
+
+
+def test_a_paused_holder_misses_and_is_shunned_for_a_while(members, holder, asker, open_cache):
+    assert holder.set("doomed", b"value")
+    assert holder.set("key", b"value") and open_cache(members, 2, shared=True).set("other", b"value")
+    hasty = open_cache(members, 1, shared=True, timeout=1)
+    with keeper_paused(holder):
+        wait_until(lambda: hasty.get_many(["key", "other"]) == [None, b"value"])
+        wait_until(lambda: hasty.get("key") is None and hasty.where_many(["key"]) == [None])
+        assert hasty.delete("doomed") is None
+    wait_until(lambda: asker.get("key") == b"value")
+
+
+def test_hints_and_epochs_outlive_a_restart_of_every_device(members, holder, asker):
+    values = {f"key-{number}": value_of(number, 100 * KIB) for number in range(64)}
+    assert all(holder.set_many(values))
+    restart_devices(members, holder)
+    wait_until(lambda: [asker.get(key) for key in values] == [*values.values()])
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_new_device_gets_the_hints_and_brings_back_nothing_cleared(members, holder, asker, lost):
+    """Empty values lie on no device."""
+    kept = [f"kept-{number}" for number in range(64)]
+    assert holder.set("cleared", b"") and asker.clear()
+    assert all(asker.set_many(dict.fromkeys(kept, b"")))
+    with dead(members.devices[lost]):
+        members.devices[lost].wipe_memory()
+    members.wait_attached()
+    assert holder.get("cleared") is None
+    wait_until(lambda: holder.where_many(kept) == [1] * len(kept))
+    assert (holder.get("cleared"), asker.get("cleared")) == (None, None)
+
+
+@pytest.mark.parametrize("fault", [paused, dead])
+def test_sharing_goes_on_without_a_device_but_a_clear_fails(members, holder, asker, open_cache, fault):
+    hasty = [open_cache(members, head, shared=True, timeout=1) for head in range(2)]
+    keys = [f"key-{number}" for number in range(64)]
+    with fault(members.devices[0]):
+        wait_until(lambda: all(hasty[0].set_many(dict.fromkeys(keys, b"value"))))
+        wait_until(lambda: hasty[1].get_many(keys) == [b"value"] * len(keys))
+        assert not hasty[1].clear()
+    wait_until(asker.clear)
+    assert holder.get_many(keys) == [None] * len(keys)

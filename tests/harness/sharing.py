@@ -1,0 +1,58 @@
+"""Clusters whose hosts share their caches, and gets that stand still in mid-transfer."""
+
+import os
+import signal
+from pathlib import Path
+
+from fixtures import PATIENT
+from harness import wait_until
+from values import spawn_user
+
+
+def start_members(configure, hosts=3, **shape):
+    """No host is fenced for silence, so only a test's own faults cost values."""
+    cluster = configure(hosts=hosts, **shape)
+    for head in range(hosts):
+        cluster.set_config("host", head, share_cache=True)
+    cluster.start().tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    return cluster
+
+
+def spawn_member(cluster, head, timeout=PATIENT, **options):
+    """A process whose `cache` is shared."""
+    user = spawn_user(cluster, head)
+    options |= {"timeout": timeout, "shared": True}
+    user.execute(f"cache = tenure.cache.Cache({str(cluster.dir)!r}, {head}, **{options!r})")
+    return user
+
+
+class HeldGet:
+    """A get into a mapped file that is too short. Its SIGBUS handler only sets the umask, so it goes on
+    as far as the file is extended, and the file shows what has reached it.
+    """
+
+    def __init__(self, user, path, key, size):
+        self.user, self.path, self.size = user, path, size
+        pid = user.execute(f"""
+import ctypes, mmap
+file = open({str(path)!r}, "w+b")
+file.truncate({size})
+buffer = mmap.mmap(file.fileno(), {size})
+file.truncate({1 << 20})
+libc = ctypes.CDLL(None)
+os.umask(0o22)
+libc.signal(signal.SIGBUS, libc.umask)
+result = os.getpid()
+""")
+        user.begin(f"result = cache.get_into({key!r}, buffer)")
+        wait_until(lambda: f"Umask:\t{signal.SIGBUS:04o}" in Path(f"/proc/{pid}/status").read_text())
+
+    def arrived(self):
+        return self.path.read_bytes()
+
+    def allow(self, size):
+        os.truncate(self.path, size)
+
+    def finish(self):
+        self.allow(self.size)
+        return self.user.finish()
