@@ -98,7 +98,7 @@ TEST_F(RequestTest, MalformedIdentitiesAreRefused) {
   EXPECT_TRUE(refused(alice, &Identity::epoch, Epoch{1 | 1ULL << 62}));
   EXPECT_TRUE(refused(alice, &Identity::incarnation, Incarnation{0}));
   EXPECT_TRUE(refused(alice, &Identity::incarnation, Incarnation{1 | 1ULL << 62}));
-  EXPECT_TRUE(refused(alice, &Identity::purpose, Purpose::kService + 1));
+  EXPECT_TRUE(refused(alice, &Identity::purpose, Purpose::kLetters + 1));
   EXPECT_TRUE(refused(alice, &Identity::device_index, DeviceIndex{kMaxDevices}));
   EXPECT_TRUE(refused(alice, &Identity::zero, std::array<uint8_t, 6>{0, 1}));
   EXPECT_TRUE(refused(agent, &Identity::slot, Slot{1}));
