@@ -82,6 +82,8 @@ NEEDED = {
     "epoll_ctl": 233,
     "epoll_create1": 291,
     "eventfd2": 290,
+    "timerfd_create": 283,
+    "timerfd_settime": 286,
     "socket": 41,
     "connect": 42,
     "setsockopt": 54,

@@ -32,9 +32,9 @@ int epoll_pwait2(int e, void* v, int n, T t, void* m) {
   NEXT(epoll_pwait2);
   return next(e, v, n, LONGER(t), m);
 }
-int epoll_wait(int e, void* v, int n, int ms) {
-  NEXT(epoll_wait);
-  return next(e, v, n, ms > 0 && ms < 10000000 ? ms * SLOW : ms);
+int timerfd_settime(int fd, int flags, T t, void* old) {
+  NEXT(timerfd_settime);
+  return next(fd, flags, (struct timespec[]){t[0], *LONGER((t + 1))}, old);
 }
 int ppoll(void* v, long n, T t, void* m) {
   NEXT(ppoll);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,6 +29,18 @@ TEST(Loop, TimersFireInOrderAndNeverEarly) {
   }
   while (fired.size() < 3) loop.turn(Instant::max());
   EXPECT_TRUE(std::ranges::is_sorted(fired));
+}
+
+TEST(Loop, SleepsOnceForEachTimer) {
+  const auto sleeps = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  Loop loop;
+  const int64_t before = sleeps();
+  for (int turn = 0; turn < 100; ++turn) loop.turn(loop.now() + 1900us);
+  EXPECT_LT(sleeps() - before, 110);
 }
 
 TEST(Loop, ATurnWhoseTimeIsPastStillSeesEveryReadyDescriptor) {

@@ -3,9 +3,8 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
-
-#include <climits>
 
 #include "core/base/cgroup.h"
 
@@ -37,27 +36,37 @@ int Poller::Entry::control(int operation) const {
 Poller::Poller()
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll set")),
       bell_(make_eventfd()),
+      timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "cannot make a timer")),
       events_(16),
       bell_entry_(*this, bell_.get(), EPOLLIN, [this](uint32_t /*events*/) {
         eventfd_t count = 0;
         eventfd_read(bell_.get(), &count);
         woken_.exchange(false);
-      }) {
-  gather(0);  // a sandbox's refusal comes now, while the caller can still be told
+      }),
+      // Edge-triggered, so that it need not be read.
+      timer_entry_(*this, timer_.get(), EPOLLIN | EPOLLET, [this](uint32_t /*events*/) { armed_for_ = {}; }) {
+  // A sandbox's refusal comes now, while the caller can still be told.
+  arm(0s);
+  gather(0);
 }
 
-// epoll_wait counts in milliseconds, so ppoll waits for what is left of one. epoll_pwait2 would do both, but
-// older kernels, containers' profiles and Valgrind refuse it.
 bool Poller::wait(Duration timeout) {
   if (timeout <= 0s) return gather(0);
-  const Instant began = Instant::clock::now();
-  if (timeout >= 1ms && gather(static_cast<int>(std::min<int64_t>(timeout / 1ms, INT_MAX)))) return true;
-  const Duration left = timeout - (Instant::clock::now() - began);
-  if (timeout >= 1ms && (left <= 0s || left >= 1ms)) return false;  // its time has come, or a signal
-  pollfd set{.fd = epoll_.get(), .events = POLLIN};
-  const timespec limit{.tv_nsec = std::max(left, Duration()).count()};
-  ppoll(&set, 1, &limit, nullptr);
-  return gather(0);
+  const Instant now = Instant::clock::now();
+  return wait_until(timeout == Duration::max() ? Instant::max() : now + timeout, now);
+}
+
+// epoll_wait counts in milliseconds, and older kernels, containers' profiles and Valgrind refuse
+// epoll_pwait2. So a timer in the set ends the wait. It stays armed while waits have the same deadline.
+bool Poller::wait_until(Instant deadline, Instant now) {
+  if (deadline <= now) return gather(0);
+  if (std::exchange(armed_for_, deadline) != deadline) arm(deadline == Instant::max() ? 0s : deadline - now);
+  return gather(-1);
+}
+
+void Poller::arm(Duration delay) {
+  const itimerspec once{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
+  checked(timerfd_settime(timer_.get(), 0, &once, nullptr), "cannot set a timer");
 }
 
 bool Poller::gather(int milliseconds) {
@@ -68,6 +77,7 @@ bool Poller::gather(int milliseconds) {
     ready_ = std::max(count, 0);
     if (ready_ < events_.size()) return ready_ > 0;
     events_.resize(2 * events_.size());
+    armed_for_ = {};  // its event may have been among those, and will not come again
   }
 }
 

@@ -41,8 +41,9 @@ class Poller {
   Poller();
 
   // Touches nothing that entries do, so it needs no lock that guards them. Duration::max() is for ever.
-  // Returns whether anything is ready.
+  // Returns whether anything is ready, its own timer included.
   bool wait(Duration timeout);
+  bool wait_until(Instant deadline, Instant now);
   // Runs the callbacks for the last wait, which saw every entry that was ready.
   void dispatch();
 
@@ -54,9 +55,12 @@ class Poller {
 
  private:
   bool gather(int milliseconds);
+  void arm(Duration delay);  // 0 disarms it
 
   const Fd epoll_;
   const Fd bell_;
+  const Fd timer_;
+  Instant armed_for_;
   const OwningProcess process_;
   std::atomic<bool> woken_ = false;
   std::vector<Entry*> entries_;  // by descriptor
@@ -64,6 +68,7 @@ class Poller {
   std::vector<epoll_event> events_;
   size_t ready_ = 0;
   Entry bell_entry_;
+  Entry timer_entry_;
 };
 
 // The cores that this process may run on.
