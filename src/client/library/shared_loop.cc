@@ -114,7 +114,9 @@ bool SharedLoop::lead(BlockingCall& call, Instant until) {
       loop.flush();
       return false;
     }
+    ++leaders_;
     turn(until, levels());
+    --leaders_;
   }
   run_callbacks(levels());
   step_aside();
@@ -283,6 +285,7 @@ void SharedLoop::turn(Instant until, unsigned levels) noexcept {
   if (!turning()) turner_ = std::this_thread::get_id();
   ++turns_;
   in_turn_ = true;
+  loop.set_attended(leaders_ + followers_.size() + callbacks_expected_ > 0);
   loop.turn(may_run_callbacks(levels) ? Instant() : until, &mutex);
   in_turn_ = false;
   mark_finished_done();

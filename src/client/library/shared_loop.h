@@ -125,6 +125,7 @@ class SharedLoop {
   uint64_t runs_ended_ ABSL_GUARDED_BY(mutex) = 0;
   std::condition_variable run_ended_;
   size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
+  unsigned leaders_ ABSL_GUARDED_BY(mutex) = 0;      // blocking calls that are turning the loop
   unsigned polling_for_ ABSL_GUARDED_BY(mutex) = 0;  // threads in poll_for
 
   std::thread background_ ABSL_GUARDED_BY(mutex);

@@ -41,6 +41,9 @@ class Loop : public Runtime {
   // From a callback: a caller has its answer, so this turn ends soon, and leaves its timers to the next.
   void hurry();
 
+  // Says whether anybody waits for what later turns bring. If not, they do not poll for replies on sockets.
+  void set_attended(bool attended);
+
   // Whether a request that a caller waits for is unanswered on an open link.
   bool awaits_replies() const;
 

@@ -16,6 +16,7 @@ class LoopWaiter {
   void wait(Instant deadline, Mutex* lock);
   // Ends the current wait, or else the next. Any thread may call it. Only a sleeper costs a system call.
   void wake();
+  void set_attended(bool attended) { attended_ = attended; }
   // Whether polling has lately paid. Any thread may ask.
   bool replies_are_quick() const { return replies_are_quick_.load(std::memory_order_relaxed); }
 
@@ -35,6 +36,7 @@ class LoopWaiter {
   std::vector<Ring::Probe> probes_;
   std::optional<Instant> until_;
   bool napping_ = false;
+  bool attended_ = true;
   Instant last_moved_{};
   Instant spin_until_{};
   Instant sockets_seen_{};

@@ -404,6 +404,7 @@ void run_daemon(const cluster::Config& config, Head head, const Companion& compa
   const cluster::HeadKey key = config.head_key(head);
   const auto hosts = static_cast<uint32_t>(config.hosts.size());
   net::Loop loop;
+  loop.set_attended(false);
   Daemon daemon(loop, {head, key.generation, key.key, hosts, control::sites_of(config)}, config);
   const control::ConfigWatch watch(loop, config, [&](const cluster::Config& now) { daemon.extend(now); });
   const std::shared_ptr<void> beside = companion(loop, daemon);

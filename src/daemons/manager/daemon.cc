@@ -268,6 +268,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   net::block_stop_signals();
   cluster::make_runtime_folder(config);
   net::Loop loop;
+  loop.set_attended(false);
   const ManagersKey key = config.managers_key();
   PolicyFile policy_file(config.dir, config.managers[index].state, config.pool_name());
   ServersFile servers_file(config.managers[index].state, config.runtime);
