@@ -46,6 +46,15 @@ TEST_F(MuteDevice, AQuietLinkIsGivenUp) {
   EXPECT_EQ(answer_while([] {}), Status::kBroken);
 }
 
+TEST_F(MuteDevice, AChannelWithNoRequestWaitingHasNoTimer) {
+  Channel channel(*this, {}, {});
+  channel.send(Op::kLoad, {}, {}, [](const ReplyView& /*reply*/) {});
+  run_due_timers();
+  EXPECT_TRUE(next_timer());
+  observer->on_reply({Status::kOk});
+  EXPECT_FALSE(next_timer());
+}
+
 TEST_F(MuteDevice, ASlowLinkIsKept) {
   EXPECT_EQ(answer_while([this] { ++bytes_moved; }), std::nullopt);
 }
