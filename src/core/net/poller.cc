@@ -38,11 +38,12 @@ Poller::Poller()
       bell_(make_eventfd()),
       timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "cannot make a timer")),
       events_(16),
-      bell_entry_(*this, bell_.get(), EPOLLIN, [this](uint32_t /*events*/) {
-        eventfd_t count = 0;
-        eventfd_read(bell_.get(), &count);
-        woken_.exchange(false);
-      }),
+      bell_entry_(*this, bell_.get(), EPOLLIN,
+                  [this](uint32_t /*events*/) {
+                    eventfd_t count = 0;
+                    eventfd_read(bell_.get(), &count);
+                    woken_.exchange(false);
+                  }),
       // Edge-triggered, so that it need not be read.
       timer_entry_(*this, timer_.get(), EPOLLIN | EPOLLET, [this](uint32_t /*events*/) { armed_for_ = {}; }) {
   // A sandbox's refusal comes now, while the caller can still be told.
