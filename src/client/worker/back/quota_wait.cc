@@ -5,7 +5,7 @@
 namespace tenure::worker {
 namespace {
 
-constexpr Duration kQuotaLook = 20ms;
+constexpr Duration kQuotaLook = 500us;      // for each device: busy siblings soon use up what was moved
 constexpr Duration kQuotaPatience = 800ms;  // so that a refusal still comes within a second
 
 Future<Reply> read_quota(DeviceSession& session) {
@@ -14,7 +14,7 @@ Future<Reply> read_quota(DeviceSession& session) {
 
 }  // namespace
 
-Task<QuotaWait::Prospect> QuotaWait::look(Want want) {
+Task<QuotaWait::Prospect> QuotaWait::look(Want want, std::map<size_t, BlockCount> earlier) {
   const BlockCount blocks = want.blocks;
   // The parts move only while every device answers.
   if (router_.answering() != router_.serving()) co_return Prospect::kNone;
@@ -24,6 +24,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want) {
     readings.emplace_back(router_.tenancy(device), read_quota(router_.tenancy(device)->session));
   }
   control::Policy policy;
+  const bool is_first = earlier.empty();
   BlockCount held = 0;
   bool grants = false;
   std::optional<size_t> place;
@@ -33,7 +34,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want) {
     const auto reading = HeadReading::of(reply.payload);
     policy.merge(reading.quota());
     const BlockCount here = reading.held();
-    held += here;
+    held += std::min(here, earlier.try_emplace(tenancy->device, here).first->second);
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
     if (want.runs_on && !(*want.runs_on)[tenancy->device]) continue;
     grants |= here + blocks <= reading.policy.share.limit();
@@ -41,6 +42,12 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want) {
   }
   quota_ = policy.limit(Head{}).value_or(0);
   if (grants) co_return Prospect::kNow;
+  // The devices are not read at one moment, so a sibling that moved between two of them may count twice.
+  if (place && held + blocks > quota_ && blocks <= quota_ && is_first) {
+    Task<Prospect> again = look(want, std::move(earlier));
+    const Prospect prospect = co_await again;
+    co_return prospect;
+  }
   if (!place || held + blocks > quota_) co_return Prospect::kNone;
   demand_.want_quota(blocks, want.runs_on ? place : std::nullopt);
   co_return Prospect::kAfterAMove;
@@ -57,7 +64,7 @@ Task<bool> QuotaWait::may_be_above(BlockCount quota) {
 
 void QuotaWait::ask(BlockCount blocks) {
   if (router_.serving().count() == 1 || asking_.running()) return;
-  if (router_.runtime().now() >= looked_ + kQuotaPatience) asking_ = look({blocks}).in_background();
+  if (router_.runtime().now() >= looked_ + kQuotaPatience) asking_ = look({blocks}, {}).in_background();
 }
 
 Task<bool> QuotaWait::await(Want want) {
@@ -68,10 +75,11 @@ Task<bool> QuotaWait::await(Want want) {
   const bool routine =
       !want.insists && runtime.now() < refused_ + kQuotaPatience && at_stake < always_waits_from(quota_);
   for (bool again = !routine || runtime.now() >= looked_ + kQuotaPatience; again;) {
-    const Prospect prospect = co_await look(want);
+    Task<Prospect> looking = look(want, {});
+    const Prospect prospect = co_await looking;
     if (prospect == Prospect::kNow) co_return true;
     again = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;
-    if (again) co_await sleep(runtime, kQuotaLook);
+    if (again) co_await sleep(runtime, kQuotaLook * router_.devices());
   }
   refused_ = runtime.now();
   held_when_refused_ = routine ? std::max(held_when_refused_, router_.held()) : router_.held();

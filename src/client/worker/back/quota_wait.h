@@ -1,6 +1,8 @@
 // For a claim that fits its host's quota, but no device's part of it: a manager must move the parts.
 #pragma once
 
+#include <map>
+
 #include "client/worker/back/demand.h"
 
 namespace tenure::worker {
@@ -30,7 +32,8 @@ class QuotaWait {
   enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
 
   // It tells the managers if a move would help.
-  Task<Prospect> look(Want want);
+  // `earlier` has what the host held on each device in a look that found too little of the quota left.
+  Task<Prospect> look(Want want, std::map<size_t, BlockCount> earlier);
 
   const Router& router_;
   Demand& demand_;

@@ -30,5 +30,35 @@ TEST(QuotaWait, AQuotaThatNoDeviceConfirmsIsNoGroundForARefusal) {
   EXPECT_EQ(answer, "granted");
 }
 
+// As if it had claimed on one device and released on the other between their two readings.
+TEST(QuotaWait, ASiblingThatIsCountedOnTwoDevicesIsNoGroundForARefusal) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 1000));
+  pool.pass(50ms);
+  std::vector<decltype(pool.rigs[0].manager)> siblings;
+  for (device::Rig& rig : pool.rigs) {
+    siblings.push_back(rig.join(
+        rig.connect({rig.device->info().id, rig.record(0).tenancy.number(), {}, 0, Head{}, Role::kAgent}),
+        1));
+    for (uint32_t block = 0; block < 40; ++block) rig.claim(siblings.back(), block);
+    rig.set_policy(0, offsetof(PolicyRecord, quota), 100 + 1);
+    ASSERT_EQ(rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, share), 0,
+                               Share().changed_to(50).bits()),
+              Status::kOk);
+    rig.manager.send_store(control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended)),
+                           bytes_of(device::kStart));
+  }
+  pool.pass(50ms);
+
+  Demand demand(core.router(), [] {});
+  QuotaWait quota(core.router(), demand);
+  Task<bool> fits = quota.await({.blocks = 30});
+  pool.pass(control::TestPool::kRoundTrip);
+  for (uint32_t block = 0; block < 40; ++block) pool.rigs[0].release(siblings[0], block);
+  while (fits.running()) pool.pass(1ms);
+  EXPECT_TRUE(fits.result());
+}
+
 }  // namespace
 }  // namespace tenure::worker
