@@ -1,6 +1,6 @@
 # Starvation that is left open
 
-Found by models that tested room and refusals. Each is a refusal that loses nothing, and has a test in `tests/room/test_open_room.py` that is expected to fail. A fix was tried only for the first.
+Found by models that tested room and refusals. Each is a refusal that loses nothing. The first two have [since been mended](../room-for-runs.md). The last has a test in `tests/room/test_open_room.py` that is expected to fail.
 
 | How it shows | Cause | What a fix would need |
 |---|---|---|

@@ -1,10 +1,28 @@
 """Open bugs in how a full pool is shared. Each test asks for the right behaviour, and so fails."""
 
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import tenure
+from evicting import Evicting
 
 pytestmark = pytest.mark.release_only
+
+
+@pytest.mark.xfail(reason="only `evict` chooses the victims", raises=AssertionError)
+def test_a_waiting_run_need_not_wait_for_a_cache_to_turn_over(configure):
+    cluster = configure(size="16GiB").start()
+    worker = cluster.connect(0)
+    cache = Evicting(worker, random.Random(1).sample([worker.claim(4, wait=True) for _ in range(2048)], 2048))
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(cluster.connect(1).claim, 512, contiguous=True, wait=True, timeout=3)
+        while not run.done():
+            cache.put(4)
+            time.sleep(0.01)
+    assert run.exception() is None
 
 
 @pytest.mark.xfail(reason="only the managers' key can move a quota's parts", raises=AssertionError)
