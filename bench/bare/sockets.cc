@@ -6,7 +6,10 @@
 namespace tenure::bench {
 namespace {
 
+using Suite = net::Cipher::Suite;
+
 constexpr size_t kSealedAtOnce = 256 << 10;  // stays in a core's cache
+constexpr size_t kReadAtOnce = kSealedAtOnce + 4 * net::Cipher::kRecordOverhead;
 
 // The keys travel in the clear: only the cipher's cost is wanted here.
 struct Greeting {
@@ -25,12 +28,12 @@ struct Place {
   uint64_t size = 0;
 };
 
-// A stream that may be encrypted.
+// A stream that may be encrypted. Records are opened in place, so each receive must match a send.
 class Wire {
  public:
   Wire(TcpStream stream, bool encrypts, const Key& sending, const Key& receiving)
       : stream_(std::move(stream)) {
-    if (encrypts) cipher_.emplace(sending, receiving);
+    if (encrypts) cipher_.emplace(sending, receiving, net::has_quick_gcm() ? Suite::kGcm : Suite::kChaCha);
   }
 
   void send(ByteView bytes, bool more = false) {
@@ -47,13 +50,11 @@ class Wire {
   void receive(std::span<std::byte> room) {
     if (!cipher_) return stream_.receive(room);
     while (!room.empty()) {
-      while (opened_.empty()) {
-        incoming_.commit(stream_.receive_some(incoming_.prepare(kSealedAtOnce)));
-        if (!cipher_->open(incoming_, opened_)) throw std::runtime_error("a record did not open");
-      }
-      const size_t size = std::min(room.size(), opened_.size());
-      std::memcpy(room.data(), opened_.view().data(), size);
-      opened_.consume(size);
+      size_t size = 0;
+      while ((size = net::Cipher::next_size(incoming_)) == 0)
+        incoming_.commit(stream_.receive_some(incoming_.prepare(kReadAtOnce - incoming_.size())));
+      if (size > room.size() || !cipher_->open_next(incoming_, room.first(size)))
+        throw std::runtime_error("a record did not open");
       room = room.subspan(size);
     }
   }
@@ -63,7 +64,6 @@ class Wire {
   std::optional<net::Cipher> cipher_;
   net::ByteQueue outgoing_;
   net::ByteQueue incoming_;
-  net::ByteQueue opened_;
 };
 
 class Socket : public Store {
@@ -72,7 +72,8 @@ class Socket : public Store {
 
   void move(Direction direction, std::span<const Piece> pieces) override {
     const bool reads = direction == Direction::kRead;
-    Bytes request = copy_of(bytes_of(Request{reads ? 1U : 0U, static_cast<uint32_t>(pieces.size())}));
+    wire_.send(bytes_of(Request{reads ? 1U : 0U, static_cast<uint32_t>(pieces.size())}), true);
+    Bytes request;
     for (const Piece& piece : pieces) append(request, bytes_of(Place{piece.address, piece.bytes.size()}));
     wire_.send(request, !reads);
     for (const Piece& piece : pieces) reads ? wire_.receive(piece.bytes) : wire_.send(piece.bytes);

@@ -216,6 +216,19 @@ TEST(Handshake, MatchesTheSample) {
   EXPECT_EQ(text, read_file(TENURE_WIRE_SAMPLE));
 }
 
+TEST(Handshake, GcmIsUsedOnlyIfBothSidesOfferIt) {
+  for (const unsigned offers : {0, 1, 2, 3}) {
+    Talk talk(true, true, (offers & 1) != 0 ? kOwnFeatures : Features());
+    talk.client.greet({}, (offers & 2) != 0 ? kOwnFeatures : Features());
+    talk.run();
+    EXPECT_EQ(talk.client.features().has(Feature::kGcm), offers == 3 && has_quick_gcm());
+    Cipher to_device = *talk.client.cipher();
+    ByteQueue sealed = sealed_by(to_device, bytes_of("text"));
+    ByteQueue plain;
+    EXPECT_TRUE(talk.device.cipher()->open(sealed, plain));
+  }
+}
+
 class CipherTest : public testing::Test {
  protected:
   bool accepts(ByteView bytes) {

@@ -15,6 +15,7 @@ enum class Feature : uint8_t {
   kManyDevices = 5,   // the party can use a pool of more than 16
   kLetters = 8,       // the pool-wide cache
   kFenceWorkers = 9,  // see Fence::workers_only
+  kGcm = 13,          // records are sealed with AES-256-GCM
 };
 
 struct Features {
@@ -34,6 +35,7 @@ struct Features {
 // What this build offers.
 inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kPackedFrames)
+                                             .with(Feature::kGcm)
                                              .with(Feature::kSweep)
                                              .with(Feature::kFenceWorkers)
                                              .with(Feature::kQuorum)
