@@ -46,6 +46,7 @@ constinit thread_local net::Spinner spinner;
 
 void SharedLoop::start_background(std::shared_ptr<void> owner) {
   const MutexLock lock(mutex);
+  loop.allow_threads();
   // The program's signals are for its own threads.
   const SignalsHeldOff held_off;
   std::promise<void> prepared;  // it must have its thread-local memory before the program can use up the rest

@@ -25,6 +25,10 @@ class Loop : public Runtime {
   uint64_t random() override;
   std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
                              Link::Observer& observer) override;
+  unsigned spare_cores() override;
+
+  // Until this is called, once, no link has a thread of its own.
+  void allow_threads();
 
   // Calls back while `fd` is readable or hung up.
   std::unique_ptr<Watch> watch(int fd, Callback callback);

@@ -19,7 +19,8 @@ struct Loan {
   // that breaks may leave a part of the payload, and zeros, but never a byte that failed its check.
   absl::InlinedVector<std::span<std::byte>, 1> place;
   // Optional, and must not throw. It runs on the thread that has the bytes in its cache: once the whole body
-  // has been read, or the whole payload placed. It never runs after the loan has ended.
+  // has been read, or the whole payload placed. It never runs after the loan has ended, and may be destroyed
+  // on that thread.
   std::function<void()> on_moved;
 };
 
