@@ -38,7 +38,14 @@ class Lane {
   Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts);
   ~Lane() { stop(); }
 
-  void start(Backend& backend) { backend_ = &backend; }
+  // The lanes that bulk connections move between, so that no small access waits behind another's large one.
+  struct Kin {
+    std::vector<Lane*> small;
+    std::vector<Lane*> transfers;
+  };
+
+  // `kin` is null unless this lane is among them, and there are both kinds.
+  void start(Backend& backend, const Kin* kin);
   // Closes every connection.
   void stop();
 
@@ -61,12 +68,13 @@ class Lane {
  private:
   struct Client {
     Client(Arrival& arrival, Lane& lane)
-        : share(lane.queue_.share_of(Account::of(arrival.session.identity))),
+        : home(&lane),
           connection(std::move(arrival.pipe), arrival.session, lane.buffers_,
-                     [&lane] { lane.loan_granted(); }),
+                     [this] { home.load()->loan_granted(); }),
           on_roster(std::move(arrival.place)) {}
 
-    FairQueue::Share& share;
+    std::atomic<Lane*> home;
+    FairQueue::Share* share = nullptr;
     Connection connection;
     const std::unique_ptr<Roster::Entry> on_roster;
     std::list<Client>::iterator place;
@@ -74,6 +82,7 @@ class Lane {
     bool active = false;                      // in active_
     bool polled = false;                      // in polled_
     uint64_t progress_seen = 0;
+    Instant counted_until{};  // among a transfer lane's movers
     Instant last_moved{};
     Duration usual_gap{};  // between the times that its bytes move
     bool moved = false;    // since the last tidy()
@@ -82,6 +91,7 @@ class Lane {
   // From other threads.
   struct Mail {
     std::vector<Arrival> arrivals;
+    std::list<Client> moved_here;
     std::bitset<kMaxHeads> agents_rung;
     bool managers_rung = false;
     bool loans_granted = false;
@@ -104,12 +114,18 @@ class Lane {
   Duration settle_round(Instant now);
   Duration note_traffic(Client& client, Instant now);
   DeviceTime settle(Client& client);
+  Lane* better_lane(Client& client, Instant now);
+  void hand_over(Client& client, Lane& to, Instant now);
+  unsigned load(Instant now) const { return now < load_until_.load() ? load_.load() : 0; }
+  void set_load(unsigned movers, Instant now);
 
   const device::Lane index_;
   const Purpose purpose_;
   BufferBudget& buffers_;
   const net::Cuts* const cuts_;
   Backend* backend_ = nullptr;
+  const Kin* kin_ = nullptr;
+  bool runs_transfers_ = true;
 
   net::Poller poller_;
   std::list<Client> clients_;
@@ -122,11 +138,15 @@ class Lane {
   Instant sockets_seen_{};
   Instant next_tidy_{};
   Tally tally_;
+  unsigned movers_ = 0;  // clients that it has served in this spell
+  Instant spell_ends_{};
 
   Mutex mutex_;
   Mail mail_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_mail_ = false;
   std::atomic<size_t> connections_ = 0;
+  std::atomic<unsigned> load_ = 0;  // its movers, as other lanes see them
+  std::atomic<Instant> load_until_{};
 };
 
 }  // namespace tenure::server

@@ -18,8 +18,8 @@ struct Account {
 };
 
 struct Limits {
-  size_t connections_each = 256;
-  size_t connections = 80 << 10;  // enough for 1,024 hosts of 32 workers; fewer if descriptors are short
+  size_t connections_each = 512;
+  size_t connections = 256 << 10;  // enough for 1,024 hosts of 32 workers; fewer if descriptors are short
   size_t buffer_bytes_each = 64 << 20;
   size_t buffer_bytes = 512 << 20;
   Duration review_interval = 500ms;  // after which quiet connections give their buffers back

@@ -29,11 +29,13 @@ LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   const unsigned cores = net::usable_cores() / devices;
   // Rounded up, since a thread that is not needed sleeps, and a lone one makes small claims wait for large.
   if (claims == 0) claims = std::clamp((net::usable_cores() * 3 / 4 + devices - 1) / devices, 1U, 8U);
-  LaneCounts counts{.claims = claims, .bulk = 1, .cores = cores};
+  LaneCounts counts{.claims = claims, .bulk = 1, .transfers = 0, .cores = cores};
   if (const unsigned most = device::kMaxLanes - 3 - counts.bulk; counts.claims > most) {
     throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
   }
-  counts.bulk = std::clamp(cores, 1U, std::min(16U, 1 + device::kMaxLanes - counts.total()));
+  const unsigned left = 1 + device::kMaxLanes - counts.total();
+  counts.bulk = std::clamp(cores, 1U, std::min(8U, (left + 1) / 2));
+  counts.transfers = std::min(std::max(cores, 1U), left - counts.bulk);
   return counts;
 }
 
@@ -46,6 +48,8 @@ struct Server::Parts {
   Roster roster;
   BufferBudget buffers;
   std::deque<Lane> lanes;  // the watch lane first
+  Lane::Kin kin;
+  std::optional<SharedCores> transfers_cores;
   std::deque<LaneThreads> threads;
   Count failed_handshakes;
   std::optional<Acceptor> acceptor;
@@ -61,7 +65,7 @@ Server::Parts::Parts(ServerOptions given)
   };
   add(Purpose::kWatch, 1);
   add(Purpose::kClaims, options.lanes.claims);
-  add(Purpose::kBulk, options.lanes.bulk);
+  add(Purpose::kBulk, options.lanes.bulk + options.lanes.transfers);
   add(Purpose::kService, 1);
 }
 
@@ -88,18 +92,32 @@ void Server::start(Backend& backend) {
   parts_->acceptor.emplace(parts_->options, backend, kAcceptorLane, parts_->cuts.get(),
                            parts_->failed_handshakes, std::bind_front(&Parts::assign, parts_.get()));
   std::map<Purpose, std::vector<Lane*>> by_purpose;
-  for (Lane& lane : parts_->lanes) {
-    lane.start(backend);
-    by_purpose[lane.purpose()].push_back(&lane);
-  }
+  for (Lane& lane : parts_->lanes) by_purpose[lane.purpose()].push_back(&lane);
+  const LaneCounts& counts = parts_->options.lanes;
+  std::vector<Lane*>& bulk_lanes = by_purpose[Purpose::kBulk];
+  parts_->kin.transfers.assign(bulk_lanes.begin() + counts.bulk, bulk_lanes.end());
+  bulk_lanes.resize(counts.bulk);
+  parts_->kin.small = bulk_lanes;
+  for (Lane& lane : parts_->lanes)
+    lane.start(backend, lane.purpose() == Purpose::kBulk && counts.transfers > 0 ? &parts_->kin : nullptr);
+
   const auto serve = [&](Purpose purpose, std::function<unsigned()> free_cores) -> const LaneThreads& {
     return parts_->threads.emplace_back(by_purpose[purpose], kThreadNames[raw(purpose)],
                                         std::move(free_cores));
   };
-  const LaneCounts& counts = parts_->options.lanes;
+  // Each kind gets the cores that those before it leave, since a thread that lost its core would hold up a
+  // lane.
+  const auto left_by = [](const LaneThreads& threads, unsigned cores) {
+    return cores - std::min(cores, threads.cores_needed());
+  };
   const LaneThreads& claims = serve(Purpose::kClaims, [&counts] { return counts.claims; });
-  // Transfers get the cores that claims leave, since a claims thread that lost its core would hold up a lane.
-  serve(Purpose::kBulk, [&counts, &claims] { return counts.cores - std::min(counts.cores, claims.awake()); });
+  const auto left_by_claims = [left_by, &counts, &claims] { return left_by(claims, counts.cores); };
+  const LaneThreads& bulk = serve(Purpose::kBulk, left_by_claims);
+  SharedCores& cores =
+      parts_->transfers_cores.emplace([=, &bulk] { return left_by(bulk, left_by_claims()); });
+  for (Lane* lane : parts_->kin.transfers)
+    parts_->threads.emplace_back(
+        std::vector{lane}, "transfers", [] { return 1U; }, &cores);
   for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, [] { return 1U; });
 }
 

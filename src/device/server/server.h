@@ -12,11 +12,12 @@ struct LaneCounts {
   // `claims` of 0: to suit the cores that this process may use, and shares with `devices` - 1 like it.
   static LaneCounts to_suit(unsigned claims = 0, unsigned devices = 1);
   // With one each for watching, the service and handshakes.
-  unsigned total() const { return claims + bulk + 3; }
+  unsigned total() const { return claims + bulk + transfers + 3; }
 
   unsigned claims = 1;
   unsigned bulk = 1;
-  unsigned cores = 2;  // that the threads of both kinds share
+  unsigned transfers = 1;  // for bulk connections while their requests are large
+  unsigned cores = 2;      // that the threads of those kinds share
 };
 
 struct ServerOptions {
