@@ -115,9 +115,10 @@ void Server::start(Backend& backend) {
   const LaneThreads& bulk = serve(Purpose::kBulk, left_by_claims);
   SharedCores& cores =
       parts_->transfers_cores.emplace([=, &bulk] { return left_by(bulk, left_by_claims()); });
-  for (Lane* lane : parts_->kin.transfers)
+  for (Lane* lane : parts_->kin.transfers) {
     parts_->threads.emplace_back(
         std::vector{lane}, "transfers", [] { return 1U; }, &cores);
+  }
   for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, [] { return 1U; });
 }
 
