@@ -12,7 +12,7 @@ Found by models that reviewed the known issues.
 | **A fence for silence that ends only the slots** | Chosen. It has the same grounds, condition and lease as the host's fence |
 
 The history check had allowed 70 s for all blocks, and now allows that only for those on offer. A worker that stands in ends the offers' grace with one last CAS, 5 s after its last beat.
-The new fence would have come first, so that pause is now 4 s.
+The new fence would have come first, so that CAS now comes a quarter of a second before the grace ends.
 
 **Time.** Keepers and agents wait for devices as they stop, and systemd stopped the machine's own device at the same moment. Instances have different numbers, so a target orders them.
 With signals sent in the units' order the daemons end in 0.1 s. That was not run under systemd itself.

@@ -6,7 +6,7 @@ namespace tenure::agent {
 namespace {
 
 // The last step comes before the last grace ends, since a manager may then fence this worker.
-constexpr Duration kLastPause = kGraceStep - 1s;
+constexpr Duration kLastPause = kGraceStep - 3 * kBeatInterval;
 
 // Two adjacent words of a HeadRecord.
 struct Heartbeat {
@@ -38,7 +38,7 @@ Task<> StandIn::beat(Ticket ticket) {
   const Address address =
       Layout(ticket.blocks).heads.at(raw(credential.identity.head)) + offsetof(HeadRecord, beat);
   Heartbeat heartbeat;
-  for (const Instant end = runtime_.now() + kGrace - kLastPause; runtime_.now() < end;) {
+  for (const Instant end = runtime_.now() + kGrace - kGraceStep; runtime_.now() < end;) {
     heartbeat = {runtime_.random(), channel.device_time() + kGraceStep};
     const size_t known = channel.device_time() == DeviceTime() ? sizeof heartbeat.beat : sizeof heartbeat;
     const Reply reply = co_await channel.store(address, bytes_of(heartbeat).first(known));
