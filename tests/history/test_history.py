@@ -208,7 +208,7 @@ def test_offers_of_several_requests_keep_every_promise(configure, tmp_path, shap
 @pytest.mark.long
 @pytest.mark.parametrize("shape", RECOVERING, ids=name)
 def test_hard_recoveries_keep_every_promise(configure, tmp_path, shape):
-    how = {"make": upkeep.RoomyStage, "play": upkeep.play_recoveries, "times": {"shutdown-frees-blocks": 2}}
+    how = {"make": upkeep.RoomyStage, "play": upkeep.play_recoveries, "times": {"shutdown-frees-blocks": 3}}
     missed = exercise(configure, tmp_path / "history", shape, 40, **how)
     wanted = set(all_promises(["outages"])) - {"silence-is-bounded"} | {"values-outlive-the-keeper"}
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
