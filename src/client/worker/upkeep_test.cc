@@ -23,6 +23,55 @@ TEST(Upkeep, AReserveCostsUnderTwoKiBASecond) {
   EXPECT_LT(pool.bytes_loaded - before, 2048);
 }
 
+// A reserve whose takes are soon dropped.
+class SteadyReserve : public testing::Test {
+ protected:
+  void open(BlockCount most) {
+    core.update(grant_on_new_devices(pool, 1, 32 * kSegmentBlocks));
+    core.refill().open(most, false, 1s, [](const Result<>&) {});
+    pool.pass(10ms);
+  }
+  size_t packets_a_second(Duration between_takes) {
+    std::set<Instant> packets;
+    pool.loses_reply = [&] {
+      packets.insert(pool.now());
+      return false;
+    };
+    for (int second = 0; second < 8; ++second) {
+      if (second == 4) packets.clear();
+      for (const Instant end = pool.now() + 1s; pool.now() < end; pool.pass(between_takes)) {
+        const Handle claim = core.take(1);
+        EXPECT_TRUE(claim);
+        if (claim) core.drop(claim);
+      }
+    }
+    pool.loses_reply = [] { return false; };
+    return packets.size() / 4;
+  }
+
+  control::TestPool pool;
+  WorkerCore core{pool};
+  Task<> beating = keep_beating(pool, 0);
+};
+
+TEST_F(SteadyReserve, ASlowWorkerRefillsSeldomAndItsOtherChoresGoAlong) {
+  open(4096);
+  EXPECT_LE(packets_a_second(10ms), 16);
+  EXPECT_EQ(core.refill().interval(), 125ms);
+}
+
+TEST_F(SteadyReserve, ABusyWorkerRefillsOften) {
+  open(4096);
+  packets_a_second(500us);
+  EXPECT_EQ(core.refill().interval(), 25ms);
+}
+
+TEST_F(SteadyReserve, ASmallCapMakesRefillsMoreFrequent) {
+  open(12);
+  packets_a_second(10ms);
+  EXPECT_LT(core.refill().interval(), 40ms);
+}
+
 TEST(Upkeep, ARequestIsReadWhereverItLiesThoughThoseBeforeItAreGone) {
   for (size_t count = 1; count <= offers::kRequestsPerHead; ++count) {
     control::TestPool pool;

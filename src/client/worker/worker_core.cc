@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "client/worker/chores.h"
 #include "client/worker/middle/all_of.h"
 #include "client/worker/middle/raw_store.h"
 
@@ -122,7 +123,7 @@ void WorkerCore::tick_within(Duration delay) {
   // Reading the clock would cost as much as the drop that asks.
   if (closed_ || (next_tick_ != Instant::max() && delay >= tick_delay_)) return;
   tick_delay_ = delay;
-  next_tick_ = std::min(next_tick_, runtime_.now() + delay);
+  next_tick_ = std::min(next_tick_, refill_.active() ? next_chore(router_, delay) : runtime_.now() + delay);
   ticker_ = runtime_.at(next_tick_, [this] { tick(); });
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/worker/chores.h"
 #include "client/worker/front/headroom.h"
 
 namespace tenure::worker {
@@ -319,8 +320,9 @@ Job ExtentCalls::read_device(size_t device) {
   }
   here.reading = false;
   if (accepting_.empty() && !reads_requests()) co_return;
-  here.poll = runtime_.after(accepting_.empty() ? offers::kRequestPoll : kAcceptPoll,
-                             [this, device] { ring(device); });
+  here.poll = runtime_.at(
+      accepting_.empty() ? next_chore(router_, offers::kRequestPoll) : runtime_.now() + kAcceptPoll,
+      [this, device] { ring(device); });
 }
 
 Task<> ExtentCalls::read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready) {

@@ -23,7 +23,11 @@ class Level {
     idle_periods_ = 0;
   }
 
-  void count(BlockCount asked, BlockCount largest) {
+  // How often a refill is worth its packets, as far as the cap leaves room for what is taken meanwhile.
+  Duration pace() const { return pace_; }
+
+  void count(uint64_t takes, BlockCount asked, BlockCount largest) {
+    takes_ += takes;
     asked_ += asked;
     count_drawn(largest);
   }
@@ -34,8 +38,13 @@ class Level {
     raise(kHeadroom * blocks);
   }
 
-  // Once in each period. Half of the level then lasts for longer than `tick`, so a steady load wakes nobody.
-  void review(Duration tick) {
+  // Once in each period. Half of the level then lasts from one refill to the next, so a steady load wakes
+  // nobody.
+  void review(Duration least_interval) {
+    const Duration worth = kPeriod * kTakesPerRefill / std::max<uint64_t>(std::exchange(takes_, 0), 1);
+    const Duration fits = kPeriod * 5 / 16 * cap_ / (asked_ + 1);  // in three quarters of the cap
+    pace_ = asked_ > 0 ? std::min({worth, fits, kSlowestPace}) : 0s;
+    const Duration tick = std::max(least_interval, pace_);
     if (asked_ > 0)
       needed_ = std::max<BlockCount>(asked_ * (tick * 12 / 5) / kPeriod, kHeadroom * most_drawn_);
     idle_periods_ = asked_ > 0 ? 0 : idle_periods_ + 1;
@@ -47,6 +56,8 @@ class Level {
 
  private:
   static constexpr BlockCount kHeadroom = 4;
+  static constexpr uint64_t kTakesPerRefill = 16;
+  static constexpr Duration kSlowestPace = 125ms;
   // Promise 9 needs idle reserves to be empty well within 10 s.
   static constexpr unsigned kIdlePeriods = 5;
 
@@ -54,6 +65,8 @@ class Level {
   BlockCount level_ = 0;
   BlockCount needed_ = 0;  // in the last period that had a take
   BlockCount asked_ = 0;
+  uint64_t takes_ = 0;
+  Duration pace_{};
   BlockCount most_drawn_ = 0;
   unsigned idle_periods_ = 0;
 };

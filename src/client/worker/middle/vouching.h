@@ -15,9 +15,11 @@ class Vouching {
 
   Vouching(DeviceSession& session, Outbox& outbox) : session_(session), outbox_(outbox) {}
 
-  // Asks the device, unless it has been asked within `age`. `heard` runs when the answer changes what may be
-  // taken now.
-  void ask(Duration age, const Runtime::Callback& heard);
+  // Asks the device if half of the lease is gone. To be called every kInterval. `heard` runs when the answer
+  // changes what may be taken now.
+  void keep_up(const Runtime::Callback& heard);
+  // Asks somewhat sooner, since a packet is about to leave anyway.
+  void ride(const Runtime::Callback& heard);
   bool asking() const { return asking_; }
 
   Instant until() const { return until_; }  // on Runtime::uptime()
@@ -25,12 +27,14 @@ class Vouching {
   bool unwelcome() const { return unwelcome_; }
 
  private:
+  void ask(Duration age, const Runtime::Callback& heard);  // unless it has within `age`
   void hear(Instant sent, const ReplyView& reply);
 
   DeviceSession& session_;
   Outbox& outbox_;
   Instant sent_ = Instant::min();
   Instant until_;
+  Instant kept_up_at_;
   bool asking_ = false;
   bool unwelcome_ = false;
 };
