@@ -125,9 +125,13 @@ TEST(Reserve, RefillsAgainAfterStallsWhileAClaimWaited) {
   for (device::Rig& rig : pool.rigs) ASSERT_EQ(rig.claim(rig.worker(1), 0, 196), Status::kOk);
   core.refill().open(16, true, 1s, [](const Result<>&) {});
   const auto take_for = [&](Duration time) {
+    unsigned served = 0;
     for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(1ms)) {
-      if (const Handle claim = core.take(1)) core.drop(claim);
+      const Handle claim = core.take(1);
+      if (claim) core.drop(claim);
+      served += claim ? 1 : 0;
     }
+    return served;
   };
   for (int stall = 0; stall < 40; ++stall) {
     pool.lag[0] = 20ms;
@@ -136,10 +140,10 @@ TEST(Reserve, RefillsAgainAfterStallsWhileAClaimWaited) {
     pool.lag[0] = 1300ms;
     take_for(100ms);
     pool.lag[0] = 20ms;
-    take_for(2200ms);
+    take_for(2000ms);
+    ASSERT_GT(take_for(200ms), 16) << stall;  // more than it holds
     ASSERT_FALSE(core.claimer().needs_reserve()) << stall;
   }
-  EXPECT_GT(core.refill().size(), 0);
 }
 
 }  // namespace
