@@ -49,8 +49,10 @@ TEST_F(ReserveOnOneDevice, ServesASteadyLoadWithNoMissAndFewRequests) {
 
 TEST_F(ReserveOnOneDevice, FollowsTheLoadDownAndUp) {
   open(4096);
+  EXPECT_EQ(churn(1ms, 10s), 0);
+  EXPECT_LE(core.refill().size(), 400);
   EXPECT_EQ(churn(10ms, 10s), 0);
-  EXPECT_LE(core.refill().size(), 40);
+  EXPECT_LE(core.refill().size(), 150);  // three intervals' takes
   EXPECT_LT(churn(20us, 50ms), 100);
   EXPECT_EQ(churn(20us, 50ms), 0);
   pool.pass(7s);
