@@ -197,8 +197,9 @@ def test_other_targets_take_the_same_calls(bench, workload, arguments):
         "--encrypt --reserve=auto",
         "--transport=shm",
         "--target=copy --stripes=2",
-        "--target=sockets",
-        "--target=sockets --encrypt --stripes=3",
+        # Only their clients order the bare server's threads, and ThreadSanitizer cannot see that.
+        pytest.param("--target=sockets", marks=pytest.mark.release_only),
+        pytest.param("--target=sockets --encrypt --stripes=3", marks=pytest.mark.release_only),
         "--target=valkey",
     ],
 )
