@@ -57,6 +57,7 @@ previous: ## Build the previous release for the upgrade tests, if git has it
 	scripts/build-previous || [ $$? = 3 ]
 
 test-long: everything ## The long forms of the model, the simulation and the fault tests
+	scripts/setup model
 	ctest --test-dir $(BUILD) --output-on-failure --label-regex long
 	scripts/pytest $(FLAVOR) -n $$(( $(JOBS) / 2 + 1 )) -m long --timeout=0 $(PYTEST_ARGS)
 
