@@ -1,6 +1,7 @@
 """A pool of more than 16 devices."""
 
 import sys
+from datetime import datetime
 
 import pytest
 
@@ -52,6 +53,31 @@ def test_a_full_pool_is_shared_with_a_newcomer(configure):
         return len(caches[1]) >= 0.9 * len(caches[0])
 
     wait_until(is_even)
+    cluster.audit()
+
+
+def seconds_between_beats(cluster, head, device):
+    log = cluster.log("--head", head, "--device", device)
+    times = [datetime.fromisoformat(each["time"]) for each in log if each["op"] == "store"][-2:]
+    return (times[-1] - times[0]).total_seconds()
+
+
+def test_a_host_is_watched_on_a_device_where_its_agent_rested(configure):
+    cluster = configured(configure, 8, hosts=4).start()
+    worker = connect_to_all(cluster, 0)
+    before = cluster.host(0)["incarnations"]
+    wait_until(lambda: all(seconds_between_beats(cluster, head, 1) > 1 for head in (0, 2)))
+    cluster.tenure("health")
+    cluster.devices[1].restart()
+    claims = [worker.claim(BLOCKS, wait=True, timeout=20) for _ in range(8)]
+    wait_until(lambda: seconds_between_beats(cluster, 0, 1) < 1)
+    assert cluster.host(0)["incarnations"] == before
+    assert cluster.host(0)["blocks"] == len(claims) * BLOCKS
+
+    for head in (0, 2):
+        cluster.agents[head].kill()
+    wait_until(lambda: [cluster.host(head)["state"] for head in range(4)] == ["fenced", "live"] * 2)
+    wait_until(lambda: cluster.status()["free"] == 8 * BLOCKS)
     cluster.audit()
 
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "control/pool/read.h"
 #include "control/pool/table_scan.h"
+#include "core/protocol/rest.h"
 
 namespace tenure::offers {
 namespace {
@@ -12,6 +14,7 @@ constexpr Duration kManagersRound = 250ms;
 constexpr Duration kAgentsRound = 1s;
 // Records that tie up no blocks can wait.
 constexpr uint64_t kRoundsPerFullCheck = 16;
+constexpr uint64_t kRoundsPerCheckAtRest = 1024;
 // Each withdrawal takes several round trips, so over a slow link one at a time would fall behind.
 constexpr size_t kHeadsAtOnce = 16;
 
@@ -21,24 +24,25 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
   const Duration round_time = only ? kAgentsRound : kManagersRound;
   until_next_ = round_time;
   if (only) co_await tend(*only, false);  // the last incarnation's records may fill the inbox
+  control::HeadsMirror mirror;
   for (uint64_t round = 1;; ++round) {
     co_await sleep(channel_.runtime(), std::exchange(until_next_, round_time));
-    uint64_t count = 1;
-    if (!only) {
-      const Reply seen =
-          co_await channel_.load(layout_.header.start + offsetof(ControlHeader, heads_seen), sizeof count);
-      count = seen.ok() ? read_as<uint64_t>(seen.payload) : 0;
-      if (count == 0) continue;
-    }
     const Head first = only.value_or(Head{});
-    const Reply heads = co_await channel_.load(layout_.heads.at(raw(first)), count * sizeof(HeadRecord));
+    std::vector<HeadRecord> records;
+    if (only) {
+      const Reply own = co_await channel_.load(layout_.heads.at(raw(first)), sizeof(HeadRecord));
+      records = read_all<HeadRecord>(own.payload);
+    } else {
+      control::Heads heads = co_await mirror.read(channel_, layout_);
+      records = std::move(heads.records);
+    }
     std::vector<Task<>> tending;
-    for (uint64_t index = 0; heads.ok() && index < count; ++index) {
-      const bool full_check = (round + index) % kRoundsPerFullCheck == 0;
-      if (watched_.erase(first + index) > 0 || full_check ||
-          read_as<HeadRecord>(heads.payload, index).offered > 0)
+    for (uint64_t index = 0; index < records.size(); ++index) {
+      const uint64_t rounds = rest_of(records[index]) > 0s ? kRoundsPerCheckAtRest : kRoundsPerFullCheck;
+      const bool full_check = (round + index) % rounds == 0;
+      if (watched_.erase(first + index) > 0 || full_check || records[index].offered > 0)
         tending.push_back(tend(first + index, full_check));
-      if (tending.size() < kHeadsAtOnce && index + 1 < count) continue;
+      if (tending.size() < kHeadsAtOnce && index + 1 < records.size()) continue;
       for (Task<>& task : tending) co_await task;
       tending.clear();
     }

@@ -177,7 +177,8 @@ class Settlement {
   }
 
   Task<> read(size_t device, bool& answered, Signal& ended) {
-    Replica copy = co_await read_replica(ports_[device].reader, ports_[device].layout);
+    Replica copy =
+        co_await read_replica(ports_[device].reader, ports_[device].layout, &ports_[device].mirror);
     known_[device] = copy.heads.id == copies_[device].heads.id;
     answered |= copy.ok();
     copies_[device] = std::move(copy);
@@ -389,7 +390,7 @@ Policy Replica::policy() const {
 }
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
-Task<Replica> read_replica(Channel& channel, const Layout& layout) {
+Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* mirror) {
   const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlFront)},
                                      {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)},
                                      {layout.servers.start, sizeof(Replica::servers)}}};
@@ -402,10 +403,14 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout) {
   for (bool has_names = channel.features().has(Feature::kQuorum);;) {
     Future<Reply> policy = channel.load(std::span(ranges).first(has_names ? 3 : 2));
     Replica copy;
-    copy.heads = co_await read_heads(channel, layout, kMaxHeads);
+    const uint64_t link = channel.links_opened();
+    const bool mirrors = mirror != nullptr && channel.features().has(Feature::kManyDevices);
+    Task<Heads> heads = mirrors ? mirror->read(channel, layout) : read_heads(channel, layout, kMaxHeads);
+    copy.heads = co_await heads;
     const Reply reply = co_await policy;
     if (!reply.ok()) copy.heads = Heads{reply.status};
     if (!copy.ok()) co_return copy;
+    if (mirrors && link != channel.links_opened()) continue;  // it may have asked again, on another link
     const auto front = read_as<ControlFront>(reply.payload);
     const ByteView rest = ByteView(reply.payload).subspan(sizeof front);
     copy.roll = Roll::of(front.header);

@@ -25,7 +25,7 @@ struct Replica {
   Policy policy() const;
 };
 
-Task<Replica> read_replica(Channel& channel, const Layout& layout);
+Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* mirror = nullptr);
 
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
 
@@ -48,7 +48,8 @@ class ManagerPort {
 
   const Site site;
   const Layout layout;
-  Channel reader;  // to whichever memory the device has now
+  Channel reader;      // to whichever memory the device has now
+  HeadsMirror mirror;  // of that
   // The reader's device_time() when it last lagged behind the others. A later one shows that it is only slow.
   std::optional<DeviceTime> late_at;
 

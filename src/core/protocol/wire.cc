@@ -11,24 +11,9 @@ struct Wording {
 };
 
 constexpr auto kOps = std::to_array<Wording>({
-    {"unknown"},
-    {"load"},
-    {"store"},
-    {"cas"},
-    {"attach"},
-    {"fence"},
-    {"open-slot"},
-    {"fence-slot"},
-    {"ring"},
-    {"expire"},
-    {"worker-name"},
-    {"worker-loss"},
-    {"revoke"},
-    {"sweep"},
-    {"testify"},
-    {"listen"},
-    {"letter"},
-    {"recall"},
+    {"unknown"},    {"load"},   {"store"},  {"cas"},         {"attach"},      {"fence"},  {"open-slot"},
+    {"fence-slot"}, {"ring"},   {"expire"}, {"worker-name"}, {"worker-loss"}, {"revoke"}, {"sweep"},
+    {"testify"},    {"listen"}, {"letter"}, {"recall"},      {"changes"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({

@@ -1,5 +1,6 @@
 #include "daemons/agent/agent.h"
 
+#include "core/protocol/home_devices.h"
 #include "core/runtime/every.h"
 #include "daemons/agent/device_agent.h"
 
@@ -41,7 +42,8 @@ std::vector<Foothold> Agent::footholds() const {
   std::vector<Foothold> footholds;
   for (const auto& device : devices_) {
     if (device->keeper() != nullptr)
-      footholds.push_back({device->site(), {device->keeper()->identity(), context_->options.key}});
+      footholds.push_back(
+          {device->site(), {device->keeper()->identity(), context_->options.key}, device->keeper()->rest()});
   }
   return footholds;
 }
@@ -196,6 +198,11 @@ Task<> Agent::send_grants() {
   co_await sleep(context_->runtime, 0s);  // never from inside the constructor
   for (;;) {
     co_await context_->grants_due.wait(1h);
+    std::bitset<kMaxDevices> serving;
+    for (size_t index = 0; index < devices_.size(); ++index)
+      serving[index] = !devices_[index]->site().removed;
+    context_->homes =
+        home_devices(context_->options.head, context_->options.hosts, serving);  // as workers will
     const bool relieved = stopping_ && can_all_stand_in();
     for (const auto& [slot, member] : state().members) {
       Grant grant{context_->options.head, slot, context_->options.hosts, {}, relieved};

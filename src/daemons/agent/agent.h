@@ -24,6 +24,7 @@ struct AgentOptions {
 struct Foothold {
   control::Site site;
   Credential credential;
+  Duration rest{};  // which any beat in the agent's place must keep up
 };
 
 // The world outside an agent, besides the devices. No call may change the agent.

@@ -524,5 +524,74 @@ TEST(RunFolder, ReadsTheSampleOnlyForItsOwnBootAndHead) {
   EXPECT_THROW(parse_state(newer.dump(), Head{3}, boot), std::runtime_error);
 }
 
+// Head 0's homes are the even devices.
+class RestingAgent : public testing::Test {
+ protected:
+  RestingAgent() {
+    host.agent->extend(pool.sites, 8);
+    host.join(1);
+  }
+  control::TestPool& with_devices() {
+    while (pool.rigs.size() < 8) pool.add(64);
+    return pool;
+  }
+  void let_managers_answer(size_t count) {
+    Roll roll{.managers = {1, 0, 2}, .server = ServerName{1}};
+    std::fill_n(roll.answers.begin(), count, ManagerAnswer{.managers = 2});
+    for (device::Rig& rig : pool.rigs) rig.manager.send_store(Roll::at(rig.layout), bytes_of(roll));
+    pool.pass(7s);
+  }
+  int beats_in_10_seconds(size_t device) {
+    int beats = 0;
+    for (int step = 0; step < 100; ++step) {
+      const uint64_t before = pool.rigs[device].record(0).beat;
+      pool.pass(100ms);
+      beats += pool.rigs[device].record(0).beat != before ? 1 : 0;
+    }
+    return beats;
+  }
+
+  control::TestPool pool;
+  Host host{with_devices()};
+  device::Rig& far = pool.rigs[1];
+};
+
+TEST_F(RestingAgent, RestsAwayFromHomeOnceEveryManagerAllowsForThat) {
+  let_managers_answer(1);
+  EXPECT_EQ(beats_in_10_seconds(1), 40);
+  let_managers_answer(2);
+  EXPECT_EQ(beats_in_10_seconds(1), 5);
+  EXPECT_EQ(beats_in_10_seconds(2), 40);
+  EXPECT_EQ(host.agent->standings(), std::vector(8, Status::kOk));
+}
+
+TEST_F(RestingAgent, BeatsForAsLongAsItsHostHoldsABlock) {
+  let_managers_answer(2);
+  const device::Client worker = far.connect(host.ticket(1, 1).credential.value().identity);
+  ASSERT_EQ(far.claim(worker, 0), Status::kOk);
+  pool.pass(2100ms);
+  EXPECT_EQ(beats_in_10_seconds(1), 40);
+  far.release(worker, 0);
+  pool.pass(3s);
+  EXPECT_EQ(beats_in_10_seconds(1), 5);
+}
+
+TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
+  using control::ManagersBoard;
+  Task<> tending = every(pool, 500ms, [this] {
+    far.manager.send_store(ManagersBoard::at(far.layout, offsetof(ManagersBoard, tended)),
+                           bytes_of(device::kStart + pool.now().time_since_epoch()));
+  });
+  let_managers_answer(2);
+  ASSERT_EQ(far.claim(far.worker(1), 0), Status::kOk);
+  ASSERT_EQ(far.manager.command(Op::kFence, Fence{Incarnation{1}, 0, Head{1}, FenceCause::kOperator}),
+            Status::kOk);
+  pool.pass(5s);
+  ASSERT_EQ(far.record(1).stale, 1);
+  tending = {};
+  pool.pass(6s);
+  EXPECT_EQ(far.record(1).stale, 0);
+}
+
 }  // namespace
 }  // namespace tenure::agent

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "control/pool/policy.h"
+#include "core/protocol/rest.h"
 #include "daemons/agent/agent.h"
 
 namespace tenure::agent {
@@ -16,10 +17,11 @@ struct AgentContext {
   AgentEnvironment& environment;
   State state;  // as saved, but for members that have died since
   Signal grants_due{runtime};
-  const Duration phase{runtime.random() % Duration(4s).count()};
+  const Duration phase{runtime.random() % kLongestRest.count()};
   // The devices on which another agent has this head, and whether it has been seen to beat there.
   std::map<DeviceIndex, bool> rivals{};
   std::bitset<kMaxDevices> removed{};  // as another device's policy says, whatever cluster.toml does
+  std::vector<size_t> homes{};         // see home_devices.h
   // The latest from each device. It outlives the channels, as when the device is restored at another address.
   std::array<ProgressMark, kMaxDevices> marks{};
 

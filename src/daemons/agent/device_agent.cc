@@ -215,7 +215,8 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   // An agent that starts from an older run folder takes its own host's incarnation for a rival's, but nobody
   // beats for that. It fences it as a manager would.
   const Duration silence = has_rival ? watch_rival(look.record) : 0s;
-  if (!has_attached_ && silence >= policy.pool.silence() && reply.now >= policy.suspension_end(raw(index_))) {
+  if (!has_attached_ && silence >= policy.pool.silence() + rest_of(look.record) &&
+      reply.now >= policy.suspension_end(raw(index_))) {
     const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
                       FenceCause::kSilence};
     co_await channel.call(Op::kFence, bytes_of(fence));

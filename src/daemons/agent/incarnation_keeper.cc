@@ -8,10 +8,19 @@ namespace {
 constexpr Duration kPatience = 2s;
 constexpr Duration kGraceLook = 1s;
 constexpr Duration kHeaderLook = 4s;
+constexpr Duration kRestAfter = 2s;
+constexpr Duration kTendedLasts = 1s;
 
 bool ends_incarnation(Status status) {
   return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey ||
          status == Status::kMisplaced;
+}
+
+// Only programs that allow for rest answer the roll, or name themselves in it.
+bool allows_rest(const Roll& roll) {
+  const auto answered =
+      std::ranges::count_if(roll.answers, [](ManagerAnswer each) { return each.managers != 0; });
+  return roll.server != ServerName{} && answered >= std::max(roll.managers.value(), 1U);
 }
 
 }  // namespace
@@ -31,23 +40,62 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
       offers_(bulk_, layout_) {
   beats_.make_exclusive();
   beats_.keep(context.marks.at(raw(identity().device_index)));
-  beats_.on_break([this] { rung_.notify(); });
+  beats_.on_break([this] {
+    rung_.notify();
+    if (rest_ > 0s) slots_.members_changed();  // their link may be dead too, and workers wait for testimony
+  });
   beats_.on_ring([this] {
     rung_.notify();
     context_.environment.ring(identity().device_index);
   });
-  duties_.push_back(sweep_up(context, layout_, bulk_, record).in_background());
-  duties_.push_back(offers_.run(context.options.head).in_background());
-  duties_.push_back(read_header().in_background());
-  if (resumed) duties_.push_back(look_for_late_grace().in_background());
+  sweeping_ = sweep_up(context, layout_, bulk_, record).in_background();
+  set_rest(0s, false);
+  if (resumed) watching_grace_ = look_for_late_grace().in_background();
+}
+
+void IncarnationKeeper::set_rest(Duration rest, bool is_tended) {
+  if (std::exchange(rest_, rest) > rest) rung_.notify();
+  slots_.set_resting(rest > 0s);
+  const auto keep = [](Task<>& duty, bool is_due, auto begin) {
+    if (is_due != duty.running()) duty = is_due ? begin().in_background() : Task<>();
+  };
+  keep(sweeping_, rest == 0s || !is_tended, [this] { return sweep_up(context_, layout_, bulk_, {}); });
+  keep(cleaning_, rest == 0s, [this] { return offers_.run(context_.options.head); });
+  keep(reading_header_, rest == 0s, [this] { return read_header(); });
+}
+
+// It travels with a beat.
+void IncarnationKeeper::look_for_rest() {
+  if (!managers_allow_rest_ || std::ranges::count(context_.homes, raw(identity().device_index)) != 0) {
+    needed_at_ = context_.runtime.now();
+    return set_rest(0s, false);
+  }
+  struct Seen {
+    BlockCount owned;
+    BlockCount offered;
+    DeviceTime tended;
+  };
+  using control::ManagersBoard;
+  const std::array<Range, 2> ranges{
+      {{record_ + offsetof(HeadRecord, owned), offsetof(Seen, tended)},
+       {ManagersBoard::at(layout_, offsetof(ManagersBoard, tended)), sizeof(DeviceTime)}}};
+  beats_.send(Op::kLoad, bytes_of_all(ranges), {}, [this](const ReplyView& reply) {
+    if (reply.status != Status::kOk) return;
+    const auto seen = read_as<Seen>(reply.payload);
+    const Instant now = context_.runtime.now();
+    if (seen.owned + seen.offered > 0) needed_at_ = now;
+    set_rest(now - needed_at_ < kRestAfter ? 0s : rest_among(context_.options.hosts),
+             reply.now - seen.tended < kTendedLasts);
+  });
 }
 
 Task<Reply> IncarnationKeeper::beat() {
   for (;;) {
-    const Instant next = context_.runtime.now() + context_.until_tick(kBeatInterval);
+    const Instant next = context_.runtime.now() + context_.until_tick(std::max(kBeatInterval, rest_));
     Task<> meanwhile = beat_meanwhile().in_background();
-    ++beat_;
-    Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
+    Future<Reply> stored = beats_.store(beat_range().address, bytes_of(next_beat()));
+    look_for_rest();
+    Reply reply = co_await stored;
     meanwhile = {};
     if (reply.payload.size() == sizeof(ProgressMark)) {
       ProgressMark& mark = context_.marks.at(raw(identity().device_index));
@@ -87,8 +135,8 @@ Task<> IncarnationKeeper::beat_meanwhile() {
 // A path that has just turned slow lets no handshake through within the beats' patience, so this tells them.
 void IncarnationKeeper::beat_patiently() {
   const Instant sent = context_.runtime.now();
-  ++beat_;  // a value stored twice could, by arriving late, look like no change
-  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this, sent](const ReplyView& reply) {
+  const uint64_t beat = next_beat();  // a value stored twice could, by arriving late, look like no change
+  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat), [this, sent](const ReplyView& reply) {
     if (reply.status == Status::kOk) {
       heard_ = context_.runtime.now();
       beats_.allow_for(heard_ - sent);
@@ -107,6 +155,7 @@ Task<> IncarnationKeeper::read_header() {
     const Reply reply = co_await bulk_.load(layout_.header.start, sizeof(ControlFront));
     if (reply.ok()) {
       const auto [header, backing, capacity, later_devices] = read_as<ControlFront>(reply.payload);
+      managers_allow_rest_ = allows_rest(Roll::of(header));
       context_.note_removals(control::pool_policy(header, later_devices));
       if (std::exchange(unbacked_, capacity.unbacked) != capacity.unbacked) context_.grants_due.notify();
     }

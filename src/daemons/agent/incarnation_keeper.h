@@ -21,7 +21,9 @@ class IncarnationKeeper {
   bool seek_grace(Duration length);
 
   // Whether the device has answered a beat in the last few seconds.
-  bool is_heard() const { return context_.runtime.now() - heard_ < 3s; }
+  bool is_heard() const { return context_.runtime.now() - heard_ < 3s + rest_; }
+  // See core/protocol/rest.h. 0 while it beats as usual.
+  Duration rest() const { return rest_; }
 
   const Identity& identity() const { return beats_.identity(); }
   std::optional<BlockCount> unbacked() const { return unbacked_; }
@@ -30,6 +32,9 @@ class IncarnationKeeper {
  private:
   Range beat_range() const { return {record_ + offsetof(HeadRecord, beat), sizeof beat_}; }
   Address grace_address() const { return record_ + offsetof(HeadRecord, grace_until); }
+  uint64_t next_beat() { return beat_value(++beat_, rest_); }
+  void look_for_rest();
+  void set_rest(Duration rest, bool is_tended);
   void yield();
   void beat_patiently();
   Task<> beat_meanwhile();
@@ -44,6 +49,9 @@ class IncarnationKeeper {
   uint64_t beat_;
   Instant heard_ = context_.runtime.now();
   bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
+  Duration rest_{};
+  Instant needed_at_ = heard_;  // when it last had a reason not to rest
+  bool managers_allow_rest_ = false;
   std::optional<BlockCount> unbacked_;
   std::optional<Reply> last_word_;
   Signal rung_;    // a fence rings too, and the next beat finds it
@@ -55,7 +63,11 @@ class IncarnationKeeper {
   Duration grace_length_{};  // 0 until the agent stops
   bool has_grace_ = false;
   Task<> grace_;
-  std::vector<Task<>> duties_;  // last, so that they end first
+  // Last, so that they end first. The first three pause while it rests.
+  Task<> sweeping_;
+  Task<> cleaning_;
+  Task<> reading_header_;
+  Task<> watching_grace_;
 };
 
 }  // namespace tenure::agent

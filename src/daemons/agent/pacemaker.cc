@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "core/protocol/layout.h"
+#include "core/protocol/rest.h"
 #include "core/protocol/service.h"
 
 namespace tenure::agent {
@@ -47,20 +48,21 @@ void Pacemaker::run(const std::stop_token& stop) {
 // The beat is a random number, so that it repeats none of the agent's own.
 Task<> Pacemaker::beat(Foothold foothold) {
   const Instant began = loop_.now();
-  co_await sleep(loop_, kLeeway);
+  // A short stall must not cost a handshake with every device.
+  co_await sleep(loop_, foothold.rest > 0s ? kBeatInterval : kLeeway);
   Channel beats(loop_, foothold.site.tcp(), foothold.credential);
   Channel notices(loop_, foothold.site.tcp(), foothold.credential.for_purpose(Purpose::kService));
   const ServiceRequest notice{.call = ServiceCall::kNotice};
   const Address address =
       Layout(foothold.site.blocks).heads.at(raw(beats.identity().head)) + offsetof(HeadRecord, beat);
   for (;;) {
-    const uint64_t beat = loop_.random();
+    const uint64_t beat = beat_value(loop_.random(), foothold.rest);
     const Reply reply = co_await beats.store(address, bytes_of(beat));
     if (reply.status == Status::kBroken) continue;  // the channel paces its dialling
     if (!reply.ok()) co_return;
     if (loop_.now() - began > kWorthTelling)
       std::ignore = notices.call(kServiceOp, bytes_of(notice), bytes_of_all(kStuck));
-    co_await sleep(loop_, kBeatInterval);
+    co_await sleep(loop_, std::max(kBeatInterval, foothold.rest));
   }
 }
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kRetry = 20ms;
 constexpr Duration kIdle = 5s;  // an OpenSlot that was given up for lost may still arrive
+constexpr Duration kIdleAtRest = 5min;
 
 SlotLabel label_of(const AgentMember& member) {
   SlotLabel label{};
@@ -59,7 +60,8 @@ Task<> Slots::reconcile_for_ever() {
   for (;;) {
     const Status status = co_await reconcile();
     if (std::exchange(obstacle_, status) != status) context_.grants_due.notify();
-    co_await due_.wait(status == Status::kOk ? kIdle : status == Status::kBroken ? kRetry : 5 * kRetry);
+    const Duration idle = resting_ ? kIdleAtRest : kIdle;
+    co_await due_.wait(status == Status::kOk ? idle : status == Status::kBroken ? kRetry : 5 * kRetry);
   }
 }
 

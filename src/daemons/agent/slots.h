@@ -13,6 +13,7 @@ class Slots {
  public:
   Slots(AgentContext& context, const Layout& layout, Channel& commands, Channel& bulk);
 
+  void set_resting(bool resting) { resting_ = resting; }
   void members_changed() {
     testified_on_ = 0;  // a worker may have woken, read its last answer and ended
     due_.notify();
@@ -43,6 +44,7 @@ class Slots {
   std::bitset<kMaxSlots> sweeping_;  // not reopened meanwhile: a new worker's words would look the same
   uint64_t testified_on_ = 0;        // the link of `commands_`
   Status obstacle_ = Status::kOk;
+  bool resting_ = false;
   Signal due_;
   Signal sweep_due_;
   Task<> reconciler_;

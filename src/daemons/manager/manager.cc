@@ -41,7 +41,7 @@ void Manager::extend(std::span<const control::Site> devices) {
   replicas_.extend(devices);
   while (devices_.size() < replicas_.ports().size()) {
     devices_.push_back(std::make_unique<DeviceManager>(replicas_.ports()[devices_.size()], environment_,
-                                                       policy_, policy_due_));
+                                                       policy_, policy_due_, hearings_));
   }
   for (size_t device = 0; device < devices.size(); ++device) {
     if (devices[device].removed) devices_[device].reset();

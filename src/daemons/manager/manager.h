@@ -7,6 +7,7 @@
 #include "daemons/manager/answerer.h"
 #include "daemons/manager/fair_shares.h"
 #include "daemons/manager/former_servers.h"
+#include "daemons/manager/silence.h"
 
 namespace tenure::manager {
 
@@ -67,6 +68,7 @@ class Manager {
   Answerer answerer_;
   Signal policy_due_;
   Signal save_due_;
+  const std::shared_ptr<Hearings> hearings_ = std::make_shared<Hearings>();
   std::vector<std::unique_ptr<DeviceManager>> devices_;  // null for one that has been removed
   FairShares fair_shares_;
   Task<> save_task_;

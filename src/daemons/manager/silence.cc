@@ -1,6 +1,8 @@
 #include "daemons/manager/silence.h"
 
 #include "core/protocol/grace.h"
+#include "core/protocol/home_devices.h"
+#include "core/protocol/rest.h"
 
 namespace tenure::manager {
 namespace {
@@ -33,7 +35,10 @@ int64_t Silence::Vigil::polls_since(DeviceTime time) const {
 }
 
 void Silence::start_over() {
-  for (Watched& watched : heads_) watched.quiet = 0;
+  for (Watched& watched : heads_) {
+    watched.quiet = -watched.rest;
+    watched.unheard = 0;
+  }
   interrupted_ = true;
 }
 
@@ -45,7 +50,9 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
   if (std::exchange(device_, poll.id) != poll.id || poll.now < suspended_until) heads_.clear();
   const Duration most = std::max(policy.silence(), kMostSilence);
   const auto vigil = std::bit_cast<Vigil>(board.watched);
+  const int64_t limit = policy.silence() / kPollInterval;
   news_.reset();
+  to_wake_.clear();
   const bool counts = !std::exchange(interrupted_, false);
 
   heads_.resize(poll.records.size());
@@ -53,28 +60,46 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
   size_t suspects = 0;
   size_t away = 0;  // by leave, so their silence says nothing about the network
   size_t late = 0;
+  size_t resting = 0;
   int64_t longest = 0;
   for (size_t head = 0; head < heads_.size(); ++head) {
     const HeadRecord& record = poll.records[head];
     Watched& watched = heads_[head];
-    const DeviceTime silent_since = std::max(record.heard_at, suspended_until);
+    const DeviceTime silent_since = std::max(silent_from(record), suspended_until);
+    const int64_t rest = record.tenancy.is_live() ? rest_of(record) / kPollInterval : 0;
+    Hearing& hearing = (*hearings_)[head];
+    if (std::exchange(watched.beats_anywhere, hearing.beats) != hearing.beats) watched.unheard = 0;
     const DeviceTime graced_until = next_fence_from(record);
     watched.lateness = std::max<int64_t>(watched.lateness - 1, 0);
     if (!record.tenancy.is_live() || record.tenancy != watched.tenancy) {
-      watched = {record.tenancy, record.beat};
+      if (record.tenancy.is_live()) {
+        hearing = {hearing.beats + 1};
+      } else if (record.cause == raw(FenceCause::kSilence) && watched.unheard + kSuspectPolls >= limit) {
+        hearing.given_up = true;
+      }
+      watched = {record.tenancy, record.beat, 0, rest};
       // It leaves a few polls for this manager to see for itself.
-      if (record.tenancy.is_live() && poll.now >= suspended_until) {
+      if (record.tenancy.is_live() && poll.now >= suspended_until && vigil.polls_since(silent_since) > 0) {
         watched.quiet_in_all =
             std::min(vigil.polls_since(silent_since), most / kPollInterval - kSuspectPolls);
       }
     } else if (record.beat != watched.beat) {
       const int64_t lateness = watched.lateness + (watched.quiet >= kSuspectPolls ? kLateMemory : 0);
-      watched = {record.tenancy, record.beat, std::min(lateness, kMostLateness)};
+      watched = {record.tenancy, record.beat, std::min(lateness, kMostLateness), rest};
+      hearing = {hearing.beats + 1};
     } else if (counts) {
       ++watched.quiet;
       ++watched.quiet_in_all;
+      ++watched.unheard;
     }
-    late += watched.lateness > kLateMemory ? 1 : 0;
+    // A late beat, or a worker's, may have been stored over a resting one.
+    const bool oversleeps = rest > 0 ? record.owned + record.offered > 0
+                                     : watched.quiet >= kSuspectPolls && policy.split.value() > kHomeDevices;
+    if (oversleeps && !std::exchange(watched.woken, true)) to_wake_.push_back(static_cast<Head>(head));
+    resting += rest > 0 ? 1 : 0;
+    away +=
+        rest > 0 && watched.quiet < kSuspectPolls && watched.quiet + rest + kSuspectPolls >= limit ? 1 : 0;
+    late += rest == 0 && watched.lateness > kLateMemory ? 1 : 0;
     live += record.tenancy.is_live() ? 1 : 0;
     // A short grace is that of workers who stand in, and should be beating.
     if (watched.quiet >= kSuspectPolls) ++(graced_until > poll.now + kGraceStep ? away : suspects);
@@ -88,16 +113,18 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
   // Hosts do not all come back in the same poll, so the stragglers get a whole timeout.
   const bool was_mass = std::exchange(mass_, live >= kFewestForMass && suspects * 2 > live - away);
   if (was_mass && !mass_) {
-    for (Watched& watched : heads_) watched.quiet = -1;  // it begins with the next poll
+    for (Watched& watched : heads_) watched.quiet = -1 - watched.rest;  // it begins with the next poll
   }
 
-  congested_ = live >= kFewestForMass && late * kCongestedPart > live;
+  congested_ = live >= kFewestForMass && late * kCongestedPart > std::max(live - resting, kFewestForMass);
 
   std::vector<Fence> fences;
   for (size_t head = 0; head < heads_.size(); ++head) {
     const Watched& watched = heads_[head];
     const bool excused = mass_ || congested_ || watched.lateness > kLateMemory;
-    const bool overdue = (!excused && watched.quiet * kPollInterval >= policy.silence()) ||
+    const bool follows =
+        watched.rest > 0 && (*hearings_)[head].given_up && watched.quiet + watched.rest >= limit;
+    const bool overdue = follows || (!excused && watched.quiet * kPollInterval >= policy.silence()) ||
                          watched.quiet_in_all * kPollInterval >= most;
     if (overdue && poll.now >= next_fence_from(poll.records[head])) {
       const bool workers_only = poll.now < control::end_of_grace(poll.records[head]);

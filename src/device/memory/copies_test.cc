@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/system.h"
+#include "core/protocol/rest.h"
 #include "core/protocol/testimony.h"
 #include "device/memory/testing.h"
 #include "device/memory/testing_image.h"
@@ -338,6 +339,18 @@ TEST_F(Testifying, IsForAgentsAndForSlotsThatExist) {
   EXPECT_EQ(worker_.link.send(Op::kTestify, bytes_of(file_)).status(), Status::kDenied);
   file_.slot = kMaxSlots;
   EXPECT_EQ(testify(), Status::kBadRequest);
+}
+
+TEST_F(Copies, AnAgentThatRestedDoesNotEndTheDoubt) {
+  for (const Duration rest : {0s, 2s}) {
+    dial(agent_);
+    agent_.beat(rig_, later());
+    ++agent_.greeting.last.requests;
+    agent_.link.store(rig_.layout.heads.at(0) + offsetof(HeadRecord, beat), beat_value(1, rest));
+    rig_.open(later());
+    ASSERT_EQ(dial(agent_), Status::kOk);
+    EXPECT_EQ(rig_.header().in_doubt_until == DeviceTime(), rest == 0s);
+  }
 }
 
 class Rollback : public Copies {

@@ -2,20 +2,24 @@
 
 #include <sodium.h>
 
+#include "core/protocol/rest.h"
+
 namespace tenure::device {
 namespace {
 
 constexpr Duration kLongestDoubt = 1s;
 constexpr Duration kLongestBeatGap = 500ms;
 
-// The heads that were beating when the memory ends. An agent that had stopped cannot tell what came after.
+// The heads that were beating when the memory ends. An agent that had stopped, or rested, cannot tell what
+// came after.
 std::bitset<kMaxHeads> witnesses_in(const Memory& memory) {
   std::bitset<kMaxHeads> witnesses;
   const std::span heads(&memory.head(Head{}), memory.header().heads_seen);
   if (heads.empty()) return witnesses;
   const DeviceTime last_beat = std::ranges::max(heads, {}, &HeadRecord::heard_at).heard_at;
   for (size_t head = 0; head < heads.size(); ++head) {
-    witnesses[head] = heads[head].tenancy.is_live() && heads[head].heard_at + kLongestBeatGap >= last_beat;
+    witnesses[head] = heads[head].tenancy.is_live() && rest_of(heads[head]) == 0s &&
+                      heads[head].heard_at + kLongestBeatGap >= last_beat;
   }
   return witnesses;
 }

@@ -92,6 +92,7 @@ class Fuzzer : public Rig {
     if (op == Op::kOpenSlot || op == Op::kFenceSlot) {
       add(SlotCommand{Epoch{number()}, static_cast<Slot>(number())});
     }
+    if (op == Op::kChanges) add(uint64_t{number()});
     if (op == Op::kRing) add(head);
     if (op == Op::kSweep) add(SweepStep{static_cast<Stale>(small(2))});
     for (uint64_t entries = small(4); entries > 0; --entries) {
