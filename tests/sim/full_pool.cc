@@ -116,12 +116,14 @@ class FullPool {
     late.hoard({size, std::array{Greed::kRetries, Greed::kWaits, Greed::kReplaces}[chance_.below(3)], end});
     run_until(joins + kJoining);
     scheduler_.count("hosts that joined a full pool");
-    const double half = static_cast<double>(world_.blocks) / 2;
+    // On each device, less than a claim is of no use. kDuePart allows for three.
+    const BlockCount crumbs = size * beyond(world_.in_pool().size(), 3);
+    const double half = static_cast<double>(world_.blocks - crumbs) / 2;
     expect("the late host", world_.blocks_of(late.head), kDuePart * half);
     expect("the first host", world_.blocks_of(first.head), kDuePart * half);
     if (sibling == all.end()) return;
 
-    const auto cached = static_cast<double>(first.blocks_held());
+    const auto cached = static_cast<double>(beyond(first.blocks_held(), crumbs));
     (*sibling)->hoard({size, Greed::kRetries, end});
     run_until(end);
     scheduler_.count("workers that took over from their host's cache");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/home_devices.h"
+#include "core/protocol/rest.h"
 #include "faults.h"
 #include "full_pool.h"
 #include "refusals.h"
@@ -249,6 +251,7 @@ class Scenario : Stage {
     if (able.empty() || !chance.one_in(4)) return;
     server.take_copy();
     scheduler.run_until(world.now() + 600ms);  // two beats
+    if (servers.size() > kHomeDevices) scheduler.run_until(world.now() + rest_among(world.heads));
     world.roll_back(server, world.disturb(world.now() + chance.spread(1ms, 1s)), true);
     for (User* user : able) user->read_every_claim();
     scheduler.run_until(world.now() + 3s, [&] { return !server.is_older_copy(); });
