@@ -1,5 +1,6 @@
 #include "client/cache/index.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
@@ -9,6 +10,7 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
 
 #include "core/base/time_namespace.h"
 
@@ -17,6 +19,9 @@ namespace {
 
 // Mapped beyond those in use, for what the keeper adds during an erase.
 constexpr uint32_t kSpareEntries = 1 << 18;
+// A user that has seen the path name its index relies on that for so long. Whoever may have found the file
+// gone waits as long before it acts, so nobody serves from the old index after that.
+constexpr Duration kLookHolds = 200us;
 
 using Hash = std::array<uint64_t, 2>;
 
@@ -59,10 +64,14 @@ Index::Index(std::filesystem::path path, Fd descriptor, Duration clock_lead, uin
 
 bool Index::stands() const {
   if (is_retired()) return false;
+  const Instant now = Instant::clock::now();
+  if (now < named_until_.load(std::memory_order_relaxed)) return true;
   struct stat named {};
   // A process that has since given up its rights to the folder relies on the keeper to retire the index.
   if (stat(path_.c_str(), &named) != 0) return errno != ENOENT;
-  return named.st_ino == identity_.st_ino && named.st_dev == identity_.st_dev;
+  if (named.st_ino != identity_.st_ino || named.st_dev != identity_.st_dev) return false;
+  named_until_.store(now + kLookHolds, std::memory_order_relaxed);
+  return true;
 }
 
 std::unique_ptr<Index> Index::open(const std::filesystem::path& path, Use use) {
@@ -89,6 +98,7 @@ std::unique_ptr<Index> Index::open(const std::filesystem::path& path, Use use) {
 }
 
 std::unique_ptr<const Index> Index::map(const std::filesystem::path& path, Use use) {
+  const absl::Cleanup wait = [] { std::this_thread::sleep_for(kLookHolds); };
   const auto open_and_close = [&] {
     std::unique_ptr<Index> index = open(path, use);
     if (index) index->descriptor_ = {};
@@ -111,6 +121,7 @@ std::unique_ptr<const Index> Index::map(const std::filesystem::path& path, Use u
 std::unique_ptr<Index> Index::create(const std::filesystem::path& path) {
   if (Fd old = open_if_there(path)) Index(path, std::move(old), {}).retire();
   std::filesystem::remove(path);
+  std::this_thread::sleep_for(kLookHolds);
   Fd file = open_file(path, O_RDWR | O_CREAT | O_EXCL);
   checked(ftruncate(file.get(), sizeof(IndexFile)), "cannot size " + path.string());
   // Otherwise a full file system would end a user with SIGBUS.

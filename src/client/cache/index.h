@@ -57,6 +57,7 @@ class Index {
   }
   bool is_retired() const { return header().preamble.retired != 0 || header().preamble.magic != kMagic; }
   // Whether it is still the host's index. Nobody can find it to retire it once its file has been removed.
+  // A look at its path holds for a moment, which map() and create() wait out.
   bool stands() const;
   void retire() const { header().preamble.retired = 1; }
   uint32_t entries_used() const { return std::min(header().entries_used.load(), mapped_entries_); }
@@ -166,6 +167,7 @@ class Index {
   const uint32_t mapped_entries_;  // the later tables are mapped only if all are
   IndexMapping mapping_;
   IndexFile& file_;
+  mutable std::atomic<Instant> named_until_{Instant::min()};
 };
 
 }  // namespace tenure::cache
