@@ -1,7 +1,9 @@
 #include "client/cache/digest.h"
 
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
+#include <random>
 #include <set>
 #include <vector>
 
@@ -12,6 +14,12 @@ namespace {
 
 uint64_t digest(const std::vector<std::span<std::byte>>& parts, uint64_t size) {
   return digest_of(std::span(parts), size);
+}
+
+std::vector<std::byte> long_value(std::mt19937_64& random) {
+  std::vector<std::byte> bytes(kMostDigestedWhole + 1 + random() % 100'000);
+  std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random()); });
+  return bytes;
 }
 
 TEST(Digest, DependsNeitherOnThePartsNorOnWhatLiesBeyondTheSize) {
@@ -33,6 +41,61 @@ TEST(Digest, ChangesWithEachBit) {
     bytes[bit / 8] = std::byte{1} << bit % 8;
     EXPECT_TRUE(seen.insert(digest({bytes}, bytes.size())).second) << bit;
     bytes[bit / 8] = {};
+  }
+}
+
+TEST(Digest, IsTheSameWhicheverPiecesAreAddedInWhateverOrder) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<std::byte> bytes = long_value(random);
+    const auto cut_up = [&] {
+      std::vector<std::span<std::byte>> cuts;
+      for (std::span rest(bytes); !rest.empty(); rest = rest.subspan(cuts.back().size()))
+        cuts.push_back(rest.first(std::min(rest.size(), random() % 40'000 >> random() % 16)));
+      return cuts;
+    };
+    const auto parts = cut_up();
+    auto pieces = cut_up();
+    std::ranges::shuffle(pieces, random);
+    Digest<std::byte> running(parts, bytes.size());
+    for (const std::span<std::byte> piece : pieces) {
+      if (random() % 4 != 0) running.add(piece.data() - bytes.data(), piece.size());
+    }
+    ASSERT_EQ(running.value(), digest({bytes}, bytes.size())) << seed;
+  }
+}
+
+TEST(Digest, GoesByWhatAPieceBroughtLast) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<std::byte> bytes = long_value(random);
+  const std::vector<std::span<std::byte>> parts{bytes};
+  const uint64_t noted = digest(parts, bytes.size());
+  Digest<std::byte> running(parts, bytes.size());
+  running.add(0, 50'000);
+  bytes[7] = ~bytes[7];
+  EXPECT_EQ(running.value(), noted);  // it has not read them again
+  running.add(0, 50'000);
+  EXPECT_FALSE(running.matches(noted));
+}
+
+TEST(Digest, ShowsALongValuesChangedBytesAndSwappedChunks) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<std::byte> bytes = long_value(random);
+  std::set<uint64_t> seen{digest({bytes}, bytes.size())};
+  for (size_t back = 1; back <= bytes.size(); back += 1021) {
+    bytes[bytes.size() - back] ^= std::byte{1};
+    EXPECT_TRUE(seen.insert(digest({bytes}, bytes.size())).second) << back;
+  }
+  std::swap_ranges(bytes.data(), &bytes[32 << 10], &bytes[32 << 10]);
+  EXPECT_FALSE(seen.contains(digest({bytes}, bytes.size())));
+}
+
+TEST(Digest, AcceptsThatOfVersion040) {
+  std::vector<std::byte> bytes(200'000, std::byte{5});
+  const std::vector<std::span<std::byte>> parts{bytes};
+  for (const size_t size : {0, 100, 65'536, 65'537, 200'000}) {
+    EXPECT_TRUE(Digest<std::byte>(parts, size).matches(XXH3_64bits(bytes.data(), size)));
+    EXPECT_FALSE(Digest<std::byte>(parts, size).matches(XXH3_64bits(bytes.data(), 1)));
   }
 }
 

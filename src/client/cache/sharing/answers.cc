@@ -1,6 +1,5 @@
 #include "client/cache/sharing/answers.h"
 
-#include "client/cache/digest.h"
 #include "client/cache/parts.h"
 
 namespace tenure::cache {
@@ -69,6 +68,7 @@ bool Answers::take_bytes(size_t device, uint64_t ticket, ByteView bytes) {
       for (const std::span<std::byte> room : slice(key->parts, offset, count))
         std::memcpy(room.data(), std::exchange(next, next + room.size()), room.size());
       key->arrived += count;
+      digest_for(*key).add(offset, count);
       check_if_whole(*key);
     }
     bytes = bytes.subspan(count);
@@ -80,9 +80,13 @@ bool Answers::take_bytes(size_t device, uint64_t ticket, ByteView bytes) {
   return bytes.empty();
 }
 
+Digest<std::byte>& Answers::digest_for(const Sought& key) {
+  return digests_.try_emplace(&key, key.parts, key.size).first->second;
+}
+
 void Answers::check_if_whole(Sought& key) {
   if (key.finding || key.arrived < key.size) return;
-  settle(key, digest_of(key.parts, key.size) == key.digest ? Finding::kEnclosed : Finding::kOutOfReach);
+  settle(key, digest_for(key).matches(key.digest) ? Finding::kEnclosed : Finding::kOutOfReach);
 }
 
 void Answers::settle(Sought& key, Finding finding) {

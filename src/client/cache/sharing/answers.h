@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "client/cache/digest.h"
 #include "client/cache/sharing/notes.h"
 
 namespace tenure::cache {
@@ -57,13 +58,15 @@ class Answers {
   // These two return false if the letter makes no sense.
   bool take_note(size_t device, const Expected& ask, const Delivery& delivery, ByteView note);
   bool take_bytes(size_t device, uint64_t ticket, ByteView bytes);
+  Digest<std::byte>& digest_for(const Sought& key);
   void check_if_whole(Sought& key);
   void settle(Sought& key, Finding finding);
 
   const uint64_t largest_value_;
   std::map<uint64_t, Expected> asks_;    // by ticket
   std::map<size_t, Arriving> arriving_;  // by device
-  size_t open_ = 0;                      // keys with no finding
+  std::map<const Sought*, Digest<std::byte>> digests_;
+  size_t open_ = 0;  // keys with no finding
 };
 
 }  // namespace tenure::cache
