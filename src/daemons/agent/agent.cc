@@ -12,6 +12,7 @@ constexpr Duration kStopPoll = 5ms;
 constexpr Duration kRollCall = 1s;  // a worker that is silent for this long is taken to be paused
 constexpr Duration kQuickStop = 1s;
 constexpr Duration kGrantRepeat = 1s;
+constexpr Duration kGrantGap = 10ms;  // so that many devices' answers make one grant, and not one each
 constexpr Duration kTokenGrace = 1ms;
 
 }  // namespace
@@ -127,6 +128,10 @@ Agent::Admission Agent::join(const AgentMember& member) {
 
   State next = state();
   next.members[*slot] = member;
+  // Or the whole state would be saved again for each device.
+  for (const auto& device : devices_) {
+    if (device->keeper() != nullptr) device->keeper()->slots().seat_newcomers(next);
+  }
   if (!context_->commit(std::move(next))) return Admission::kUnsaved;
   members_changed();
   running_.insert(member.use);
@@ -209,6 +214,7 @@ Task<> Agent::send_grants() {
       for (const auto& device : devices_) grant.devices.push_back(device->ticket(slot, member.use));
       if (std::exchange(sent_[member.use], grant) != grant) context_->environment.grant(member.use, grant);
     }
+    if (devices_.size() > kFirstDevices) co_await sleep(context_->runtime, kGrantGap);
   }
 }
 

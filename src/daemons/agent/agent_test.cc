@@ -19,6 +19,7 @@ struct Host : AgentEnvironment {
   explicit Host(control::TestPool& on) : pool(on) { start(); }
 
   bool save(const State& state) override {
+    ++saves;
     if (!full) saved = state;
     return !full;
   }
@@ -47,6 +48,7 @@ struct Host : AgentEnvironment {
   State saved;
   Key key{};
   bool full = false;
+  int saves = 0;
   std::set<Use> living;
   std::set<Use> paused;
   std::vector<Runtime::Timer> pings;
@@ -591,6 +593,13 @@ TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
   tending = {};
   pool.pass(6s);
   EXPECT_EQ(far.record(1).stale, 0);
+}
+
+TEST_F(RestingAgent, SavesAJoinOnceForAllDevices) {
+  host.saves = 0;
+  host.join(2);
+  EXPECT_EQ(host.saves, 1);
+  for (size_t device = 0; device < pool.rigs.size(); ++device) EXPECT_TRUE(host.ticket(2, device).credential);
 }
 
 }  // namespace

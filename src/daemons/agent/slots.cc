@@ -65,17 +65,13 @@ Task<> Slots::reconcile_for_ever() {
   }
 }
 
-// The slots to open. The agent first saves which worker each epoch is for, so that it can tell after a
-// restart.
-std::vector<Slot> Slots::seat_newcomers() {
-  State next = context_.state;
+std::vector<Slot> Slots::seat_newcomers(State& next) const {
   std::vector<Slot> opening;
   for (const auto& [slot, member] : next.members) {
-    if (!is_clean(slot)) continue;
+    if (!has_read_ || !is_clean(slot)) continue;
     next.attachments.at(device_).seats[slot] = {member.use, records_[raw(slot)].tenancy.number() + 1};
     opening.push_back(slot);
   }
-  if (!context_.commit(std::move(next))) opening.clear();
   return opening;
 }
 
@@ -112,6 +108,7 @@ Task<Status> Slots::reconcile() {
     co_return fenced.ok() ? Status::kFenced : fenced.status;
   }
   records_ = records;
+  has_read_ = true;
   context_.grants_due.notify();
   if ((unswept() & ~sweeping_).any()) sweep_due_.notify();
 
@@ -125,7 +122,10 @@ Task<Status> Slots::reconcile() {
         .epoch = epoch, .slot = slot, .may_live = static_cast<uint8_t>(!has_seat(slot, epoch))};
     sent.push_back(commands_.call(Op::kFenceSlot, bytes_of(fence)));
   }
-  for (const Slot slot : seat_newcomers()) {
+  State next = context_.state;
+  std::vector<Slot> opening = seat_newcomers(next);
+  if (!context_.commit(std::move(next))) opening.clear();
+  for (const Slot slot : opening) {
     const SlotLabel label = label_of(context_.state.members.at(slot));
     const SlotCommand open{context_.state.attachments.at(device_).seats.at(slot).epoch, slot};
     sent.push_back(commands_.store(layout_.labels.at(Layout::slot_index(head_, slot)), bytes_of(label)));

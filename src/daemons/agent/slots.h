@@ -13,6 +13,9 @@ class Slots {
  public:
   Slots(AgentContext& context, const Layout& layout, Channel& commands, Channel& bulk);
 
+  // Notes there which worker each slot's next epoch is for. The slots are opened only once that is saved, so
+  // that the agent can tell after a restart.
+  std::vector<Slot> seat_newcomers(State& next) const;
   void set_resting(bool resting) { resting_ = resting; }
   void members_changed() {
     testified_on_ = 0;  // a worker may have woken, read its last answer and ended
@@ -32,7 +35,6 @@ class Slots {
   // Without one, the agent cannot tell whether that epoch's worker lives.
   bool has_seat(Slot slot, Epoch epoch) const;
   std::bitset<kMaxSlots> unswept() const;
-  std::vector<Slot> seat_newcomers();
 
   AgentContext& context_;
   const Layout& layout_;
@@ -45,6 +47,7 @@ class Slots {
   uint64_t testified_on_ = 0;        // the link of `commands_`
   Status obstacle_ = Status::kOk;
   bool resting_ = false;
+  bool has_read_ = false;
   Signal due_;
   Signal sweep_due_;
   Task<> reconciler_;
