@@ -32,7 +32,8 @@ class NotOwner(Error):
 class Unavailable(Error):
     """No answer in time. A claim holds nothing, a release goes on, and a write may land in part, even later.
 
-    `reason` is "memory" if the device had none for a store, of which no more will then land. Otherwise "".
+    `reason` is "memory" if the device had none for a store, of which no more will then land. It is "busy"
+    if a read or write was refused, with nothing sent, because it would have missed its timeout. Otherwise "".
     """
 
     def __init__(self, message: str = "", reason: str = "") -> None:

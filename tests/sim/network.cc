@@ -73,7 +73,9 @@ std::unique_ptr<Link> Network::dial(Process& process, const Endpoint& endpoint, 
 
 void Network::clone(const Process& original, const Process& copy) {
   for (const auto& connection : connections_) {
-    if (connection->client != &original || connection->hail.greeting.exclusive == 0) continue;
+    if (connection->client != &original || connection->hail.greeting.exclusive == 0 ||
+        connection->hail.greeting.stripe != 0)
+      continue;
     cloned_[copy.pid].emplace_back(connection->credential.identity, connection->observer->greeting());
   }
 }
@@ -131,6 +133,8 @@ void Network::to_device(Connection& connection, const Message& message) {
     return send(connection, Way::kDown, {Kind::kClose});
   }
   if (message.kind == Kind::kFrame) {
+    if (connection.hail.greeting.stripe != 0 && message.op == Op::kStore)
+      scheduler_.count("stores on stripes");
     Message answer{Kind::kFrame};
     const device::Session& session =
         connection.session.value();  // NOLINT(bugprone-unchecked-optional-access)

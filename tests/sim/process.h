@@ -23,6 +23,8 @@ class Process final : public Runtime, public Sleeper {
   uint64_t random() override { return scheduler_.chance.bits(); }
   std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
                              Link::Observer& observer) override;
+  // Half of all processes have none.
+  unsigned spare_cores() override { return std::max<int64_t>(0, clock_offset_.count() % 8 - 3); }
 
   // Runs `callback` in this process: later if it is paused, and never if it dies first.
   void post(Duration delay, Callback callback);

@@ -31,7 +31,11 @@ Json holdings(worker::WorkerCore& core) {
   return {{"devices", devices}, {"busy", core.calls_in_progress()}};
 }
 
-Json metrics(const worker::WorkerTally& tally, const std::map<std::string, uint64_t>& counts) {
+Json metrics(worker::WorkerCore& core, const std::map<std::string, uint64_t>& counts) {
+  const worker::WorkerTally& tally = core.tally();
+  Json busy = Json::array();
+  for (size_t device = 0; device < core.router().devices(); ++device)
+    busy.push_back(core.router().refused_as_busy(device));
   Json buckets = Json::array();
   for (size_t index = 0; index < tally.claim_times.size(); ++index) {
     const bool last = index + 1 == tally.claim_times.size();
@@ -42,6 +46,7 @@ Json metrics(const worker::WorkerTally& tally, const std::map<std::string, uint6
           {"claims", tally.claims},
           {"releases", tally.releases},
           {"refusals", tally.refusals},
+          {"busy_by_device", busy},
           {"claim_seconds", {{"sum", in_seconds(tally.claim_time)}, {"buckets", buckets}}}};
 }
 
@@ -50,7 +55,7 @@ Json metrics(const worker::WorkerTally& tally, const std::map<std::string, uint6
 Json report(const std::string& topic, worker::WorkerCore& core,
             const std::map<std::string, uint64_t>& counts) {
   if (topic == "holdings") return holdings(core);
-  return topic == "metrics" ? metrics(core.tally(), counts) : Json();
+  return topic == "metrics" ? metrics(core, counts) : Json();
 }
 
 }  // namespace tenure::library

@@ -9,7 +9,7 @@ DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
       bulk_(runtime, ticket.endpoint, credential(), claims()),
       mine_(ticket.blocks / 8 + sizeof(uint64_t)) {
   claims().on_break([this] { bear_witness(); });
-  bulk_.on_break([this] { bear_witness(); });
+  bulk_.links().on_break([this] { bear_witness(); });
 }
 
 // The device may have been put back to before this worker's last change, which nobody else can tell it. An

@@ -10,7 +10,7 @@
 
 #include <bit>
 
-#include "client/worker/bulk_channel.h"
+#include "client/worker/bulk/bulk_channel.h"
 #include "control/offers/table_session.h"
 #include "core/base/system.h"
 

@@ -15,6 +15,7 @@ enum class Feature : uint8_t {
   kManyDevices = 5,   // the party can use a pool of more than 16
   kLetters = 8,       // the pool-wide cache
   kFenceWorkers = 9,  // see Fence::workers_only
+  kStripes = 10,      // see greeting.h
   kGcm = 13,          // records are sealed with AES-256-GCM
 };
 
@@ -35,6 +36,7 @@ struct Features {
 // What this build offers.
 inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kPackedFrames)
+                                             .with(Feature::kStripes)
                                              .with(Feature::kGcm)
                                              .with(Feature::kSweep)
                                              .with(Feature::kFenceWorkers)

@@ -29,6 +29,14 @@ constexpr bool is_behind(uint32_t answers, uint32_t others) {
   return ((answers - others) >> (kAnswerBits - 1) & 1) != 0;
 }
 
+// The links that may join a worker's link for bulk, which is then their trunk. Their requests overtake each
+// other, so each has counts of its own.
+inline constexpr size_t kMaxStripes = 4;
+struct StripeCounts {
+  uint32_t requests = 0;  // sent since the trunk's latest link opened. It wraps as the other does
+  uint32_t answers = 0;   // over all links
+};
+
 struct Greeting {
   BlockSpan range;  // as the client has it
   ProgressMark mark;
@@ -41,6 +49,9 @@ struct Greeting {
   uint64_t counts_answers : 1 = 0;
   uint64_t claims_answers : kAnswerBits = 0;
   uint64_t bulk_answers : kAnswerBits = 0;
+  // The rest is sent only with Feature::kStripes.
+  uint64_t stripe = 0;  // not 0: this link joins the one that `last` names
+  std::array<StripeCounts, kMaxStripes> stripes{};
 
   uint32_t answers(Purpose purpose) const {
     return purpose == Purpose::kBulk ? bulk_answers : claims_answers;
@@ -52,6 +63,6 @@ struct Welcome {
   ProgressMark mark;
 };
 
-static_assert(sizeof(Greeting) == 72 && sizeof(Welcome) == 40);
+static_assert(sizeof(Greeting) == 112 && sizeof(Welcome) == 40);
 
 }  // namespace tenure

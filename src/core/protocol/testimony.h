@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "core/protocol/identity.h"
+#include "core/protocol/greeting.h"
 #include "core/protocol/records.h"
 
 namespace tenure {
@@ -25,6 +25,7 @@ struct Testimony {
   void begin(const Identity& worker) {
     if (is_of(worker)) return;
     for (const Purpose purpose : {Purpose::kClaims, Purpose::kBulk}) note(purpose, {});
+    for (uint32_t& answers : stripes) put(answers, 0);
     put(slot, raw(worker.slot));
     put(tenancy, {worker.epoch, Standing::kLive});
     put(incarnation, worker.incarnation);
@@ -34,18 +35,23 @@ struct Testimony {
     put(channels[raw(purpose)].token, heard.token);
     put(channels[raw(purpose)].answers, heard.answers);
   }
+  void note_stripe(size_t stripe, uint32_t answers) { put(stripes[stripe - 1], answers); }
   void note_fence() { put(tenancy, {get(tenancy).number(), Standing::kFenced}); }
 
   Testimony read() const {
     const auto of = [](const Channel& channel) { return Channel{get(channel.token), get(channel.answers)}; };
-    return {get(device), get(incarnation), get(tenancy), get(slot), {of(channels[0]), of(channels[1])}};
+    Testimony copy{
+        get(device), get(incarnation), get(tenancy), get(slot), {of(channels[0]), of(channels[1])}};
+    for (size_t index = 0; index < kMaxStripes; ++index) copy.stripes[index] = get(stripes[index]);
+    return copy;
   }
 
   DeviceId device{};
   Incarnation incarnation{};
   Tenancy<Epoch> tenancy;  // fenced, once the worker has been told so
   uint64_t slot = 0;
-  std::array<Channel, 2> channels{};  // for claims, and for bulk
+  std::array<Channel, 2> channels{};            // for claims, and for bulk
+  std::array<uint32_t, kMaxStripes> stripes{};  // their answers
 
  private:
   template <typename T>
@@ -61,6 +67,6 @@ struct Testimony {
 // A slot's file, by DeviceIndex.
 using Testimonies = std::array<Testimony, 64>;
 
-static_assert(sizeof(Testimonies) == 4096 && kMaxDevices <= Testimonies().size());
+static_assert(sizeof(Testimonies) == 5120 && kMaxDevices <= Testimonies().size());
 
 }  // namespace tenure

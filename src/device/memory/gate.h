@@ -44,6 +44,8 @@ class Gate {
   uint32_t& answers_to(const Identity& worker, Purpose purpose) const {
     return memory_.tokens(worker.head).answers[raw(worker.slot)][raw(purpose)];
   }
+  bool stripes_account_for(const Identity& worker, const Greeting& greeting) const;
+  Admission join_trunk(Session session, const HeadTokens::Seat& trunk, const Greeting& greeting) const;
   bool has_lost_answers(const Identity& worker, const Greeting& greeting) const;
   bool has_lost(const Identity& agent, const Testimony& testimony) const;
   bool is_outgrown(Features features) const;

@@ -165,7 +165,8 @@ FilePlan::FilePlan(const Layout& layout)
             round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)},
       tokens{roots.end(), kMaxHeads * sizeof(HeadTokens)},
       annex{tokens.end(), Layout::kAnnexBytes},
-      cache_area{annex.end(),
+      stripes{annex.end(), kMaxHeads * kMaxSlots * sizeof(StripeSeats)},
+      cache_area{stripes.end(),
                  round_up(raw(layout.cache_hints.end()) - raw(layout.clear_epochs.start), kHugePageBytes)} {}
 
 uint64_t FilePlan::file_bytes(uint32_t version) const {
@@ -201,7 +202,7 @@ Memory::Memory(const DeviceOptions& options)
                      raw(layout_.annex_end()) - raw(layout_.servers.start)));
   put(superblock().format.version, kMemoryVersion);
   prepare(options);
-  tail_ = {file_, {plan_.roots.offset, plan_.annex.end() - plan_.roots.offset}};
+  tail_ = {file_, {plan_.roots.offset, plan_.stripes.end() - plan_.roots.offset}};
   if (is_large(layout_)) tail_.warm(0, layout_.blocks * sizeof(Piece));
   table_ = &at(layout_.table, 0);
   for (size_t i = 0; i < kMaxLanes; ++i) rings_[i] = map_.as<StagingRing>(plan_.rings + i * plan_.ring_bytes);
@@ -282,6 +283,7 @@ bool Memory::allocate_heads(uint64_t first, uint64_t end) const {
     return first == end || allocate_file(offset + first * stride, (end - first) * stride);
   };
   return allocate(plan_.tokens.offset, sizeof(HeadTokens)) &&
+         allocate(plan_.stripes.offset, kMaxSlots * sizeof(StripeSeats)) &&
          std::ranges::all_of(head_arrays(), [&](const HeadArray& array) {
            return allocate(control_offset(array.start), array.stride);
          });

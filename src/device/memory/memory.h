@@ -93,6 +93,13 @@ struct alignas(kPageBytes) HeadTokens {
   Incarnation testified;         // its agent testifies, so its workers wait for that after a start
 };
 
+// The counts of one stripe of a worker's link for bulk. They are its trunk's seat's.
+struct alignas(32) StripeSeat {
+  LastLink link;  // with no token
+  uint32_t answers = 0;
+};
+using StripeSeats = std::array<StripeSeat, kMaxStripes>;
+
 // Counts of a lane's records since the memory was made. The records follow on the next page.
 struct StagingRing {
   using Parities = std::bitset<kSegmentBlocks>;
@@ -139,8 +146,9 @@ struct FilePlan {
   FileRange body_arena;
   FileRange roots;  // the second mapping begins here
   FileRange tokens;
-  FileRange annex;       // the address space from Layout::annex
-  FileRange cache_area;  // likewise from Layout::clear_epochs
+  FileRange annex;  // the address space from Layout::annex
+  FileRange stripes;
+  FileRange cache_area;  // the address space from Layout::clear_epochs
 };
 
 class Memory {
@@ -156,6 +164,9 @@ class Memory {
   HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
   // REQUIRES: a backed head.
   HeadTokens& tokens(Head head) const { return in_tail<HeadTokens>(plan_.tokens.offset)[raw(head)]; }
+  StripeSeats& stripes(const Identity& worker) const {
+    return in_tail<StripeSeats>(plan_.stripes.offset)[Layout::slot_index(worker.head, worker.slot)];
+  }
   StagingRing& ring(Lane lane) const { return *rings_[raw(lane)]; }
   log::Record& record(Lane lane, uint64_t number) const { return record(ring(lane), number); }
   log::Record& record(StagingRing& ring, uint64_t number) const {

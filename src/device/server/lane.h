@@ -24,6 +24,7 @@ struct Arrival {
   Bytes verdict;
   Fd ring_memory;
   std::unique_ptr<Roster::Entry> place;
+  bool is_stripe = false;
 };
 
 class Lane {

@@ -49,6 +49,12 @@ std::vector<std::pair<Role, Head>> Roster::lacking(Feature feature) const {
   return found;
 }
 
+bool Roster::has_room_for_extra(const Identity& who) const {
+  const MutexLock lock(mutex_);
+  const auto own = accounts_.find(Account::of(who));
+  return count_ < most_ / 2 && (own == accounts_.end() || own->second.entries.size() < most_each_ / 2);
+}
+
 uint64_t Roster::evictions() const {
   const MutexLock lock(mutex_);
   return evictions_;

@@ -70,6 +70,7 @@ Server::Parts::Parts(ServerOptions given)
 }
 
 void Server::Parts::assign(Arrival arrival) {
+  if (arrival.is_stripe && !roster.has_room_for_extra(arrival.session.identity)) return;
   arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.session.features,
                                                   arrival.pipe->socket());
   const Purpose asked = arrival.session.identity.purpose;

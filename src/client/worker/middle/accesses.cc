@@ -167,7 +167,7 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
                                             position, buffer.size()));
   }
   if (error) return fail(done, *error);
-  const Deadline deadline{deadline_after(timeout).at, patient ? timeout : 0s};
+  const Deadline deadline{deadline_after(timeout).at, timeout, patient};
   const auto begin = [&](size_t index, Done<> each) {
     auto& [device, own] = by_device[index];
     DeviceTenancy& tenancy = *router_.tenancy(device);

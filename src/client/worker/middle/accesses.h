@@ -31,7 +31,7 @@ class Accesses {
                           Done<> done, bool patient = false) const;
 
  private:
-  Deadline deadline_after(Duration timeout) const { return {router_.runtime().now() + timeout}; }
+  Deadline deadline_after(Duration timeout) const { return {router_.runtime().now() + timeout, timeout}; }
   // Throws unless those bytes of the pool lie within one device.
   size_t device_at(uint64_t pool_address, uint64_t length) const;
   std::optional<Error> obstacle_to(const Permit& permit, size_t device) const;

@@ -9,8 +9,9 @@ namespace tenure::worker {
 
 struct Deadline {
   Instant at;
-  Duration silence{};  // if not 0: it lasts, too, until the device has moved none of this worker's data for
-                       // so long
+  Duration timeout{};
+  // It lasts until the device has moved none of this worker's data for `timeout`, and so is never refused.
+  bool patient = false;
 };
 
 // How many of the `rest` of an access's bytes go in the request that begins at `offset`.

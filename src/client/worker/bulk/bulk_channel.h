@@ -9,7 +9,9 @@
 
 #include <list>
 
-#include "core/runtime/channel.h"
+#include "client/worker/bulk/delay_window.h"
+#include "client/worker/bulk/forecast.h"
+#include "client/worker/bulk/stripes.h"
 #include "core/runtime/loan.h"
 
 namespace tenure::worker {
@@ -30,38 +32,51 @@ class BulkChannel final : private Runtime::Alarm {
    private:
     friend class BulkChannel;
     using Line = std::list<std::shared_ptr<Sender>, Recycling<std::shared_ptr<Sender>>>;
-    // It must send one piece, or leave the line.
-    virtual void take_turn() = 0;
+    // It sends one piece on that stripe, or leaves the line. False if it did neither, since the way is not
+    // clear.
+    virtual bool take_turn(size_t stripe) = 0;
     virtual void hear(uint64_t piece, const ReplyView& reply) = 0;
+    // It has sent nothing and would be too late, so it must leave the line.
+    virtual void refuse() = 0;
     bool is_long() const { return size_ > kPieceBytes; }
 
     const uint64_t size_;
     std::optional<Line::iterator> place_;
+    std::optional<TimeLimit> limit_;
     uint64_t rank_ = 0;  // in the order of arrival
+    uint64_t owed_ = 0;  // its part of its line's `waiting`
+    uint64_t sent_ = 0;
   };
 
   BulkChannel(Runtime& runtime, const Endpoint& endpoint, const Credential& credential, Channel& claims);
 
-  // Whether a sender that is not in line may send a piece now.
-  bool may_send(const Sender& sender) const;
+  // False if it is refused as busy. A sender that is never asked about is never refused.
+  bool admits(Sender& sender, TimeLimit limit);
+  // Says that its time is up. True if that counts as a refusal.
+  bool expire(const Sender& sender);
+
+  // Whether a sender that is not in line may send a piece on stripe 0 now.
+  bool may_send(const Sender& sender) const {
+    return !sender.is_long() && short_.line.empty() && has_room(sender) && trunk_takes(sender);
+  }
   // Its turn comes later, never inside this call. One that has sent before gets its old place back.
   void join_line(Sender& sender);
   void leave_line(Sender& sender);
-  // The sender hears of it later, under the number `piece`.
-  void send(Sender& sender, uint64_t piece, Op op, const Range& range, Loan loan);
-  // Returns once nothing touches the memory that its pieces have lent.
-  void revoke(const Sender& sender);
 
-  // For other requests. Only the calls below may shut it or take its on_break.
-  Channel& trunk() { return trunk_; }
-  // These are as Channel's.
+  // Whether such a piece could overtake nothing that it must follow: an access to the same bytes, or a store
+  // whose call has ended.
+  bool is_clear(size_t stripe, Op op, const Range& range) const;
+  // The sender hears of it later, under the number `piece`. REQUIRES: is_clear.
+  void send(Sender& sender, size_t stripe, uint64_t piece, Op op, const Range& range, Loan loan);
+  // Says that its call ends with pieces unanswered. Returns once nothing touches the memory that they lent.
+  void disown(const Sender& sender, bool writes);
+
+  Stripes& links() { return links_; }
+  // As Channel::shut. REQUIRES: the senders in line will leave it.
   void shut(Status status, FenceCause cause);
-  void follow(const Endpoint& endpoint) { trunk_.follow(endpoint); }
-  void rekey(const Credential& credential) { trunk_.rekey(credential); }
-  void testify_in(std::shared_ptr<Testimonies> file) { trunk_.testify_in(std::move(file)); }
-  void on_break(Runtime::Callback callback) { trunk_.on_break(std::move(callback)); }
   uint64_t requests_sent() const { return requests_sent_; }
   uint64_t changes_sent() const { return changes_sent_; }
+  uint64_t refusals() const { return refusals_; }
   Instant data_moved_at() const { return data_moved_at_; }  // when a piece was last answered
 
  private:
@@ -69,28 +84,46 @@ class BulkChannel final : private Runtime::Alarm {
     std::shared_ptr<Sender> sender;
     uint64_t piece = 0;
     Range range;
+    Op op{};
+    Instant left_at;  // of a long sender's
+  };
+  // What is under way on one stripe.
+  struct Load {
+    std::list<Flight, Recycling<Flight>> flights;
+    uint64_t bytes = 0;
+    size_t orphans = 0;  // so many of the first flights include every store whose call has ended
   };
   struct Queue {
     Sender::Line line;
-    uint64_t under_way = 0;  // bytes
+    uint64_t waiting = 0;  // bytes
+    uint64_t under_way = 0;
   };
 
   Queue& queue_of(const Sender& sender) { return sender.is_long() ? long_ : short_; }
   bool has_room(const Sender& sender) const;
+  bool trunk_takes(const Sender& sender) const;
+  std::optional<size_t> stripe_for(const Queue& queue) const;
+  void choose_width();
   void ring() override;
   void serve();
-  void hear(const ReplyView& reply);
+  void hear(size_t stripe, const ReplyView& reply);
+  bool is_hopeless(const Sender& sender, uint64_t waiting_ahead, bool is_new);
+  void shed(Queue& queue);
 
   Runtime& runtime_;
-  Channel trunk_;
-  std::deque<Flight, Recycling<Flight>> flights_;
+  Stripes links_;
+  std::array<Load, 1 + kMaxStripes> loads_;
+  size_t width_ = 1;  // the stripes that long senders may use now
   Queue short_;
   Queue long_;
+  DelayWindow window_;
+  Forecast forecast_;
   bool long_went_last_ = false;
   uint64_t stored_this_turn_ = 0;
   uint64_t arrivals_ = 0;
   uint64_t requests_sent_ = 0;
   uint64_t changes_sent_ = 0;
+  uint64_t refusals_ = 0;
   Instant data_moved_at_;
 };
 

@@ -1,0 +1,415 @@
+// The line, refusals as busy, the window and stripes, on a real device behind links that the tests can hold
+// up.
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+#include "device/memory/testing_image.h"
+
+namespace tenure::worker {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+
+// One device, behind a path that all links share. A link reads a loan as late as it may.
+class Path : public control::TestPool {
+ public:
+  struct Request {
+    Op op{};
+    Bytes payload;
+    Loan loan;
+
+    void end_loan() {
+      for (const ByteView part : std::exchange(loan, {}).body) append(payload, part);
+    }
+  };
+  // It outlives its link, as requests in the network do.
+  struct Wire {
+    Link::Observer* observer = nullptr;
+    size_t stripe = 0;
+    bool is_bulk = false;
+    device::Session session;
+    std::deque<Request> requests;
+    size_t arrived = 0;
+    uint64_t bytes = 0;
+  };
+
+  unsigned spare_cores() override { return cores; }
+  std::unique_ptr<Link> dial(const Endpoint&, const Credential& credential,
+                             Link::Observer& observer) override {
+    const device::Hail hail{observer.greeting(), clock(), features};
+    Wire& wire = wires.emplace_back(
+        Wire{&observer, hail.greeting.stripe, credential.identity.purpose == Purpose::kBulk});
+    timers_.push_back(after(round_trip, [this, &wire, hail, who = credential.identity] {
+      if (wire.observer == nullptr) return;
+      const device::Admission admission = rigs[0].device->admit({}, who, clock(), hail);
+      if (admission.status != Status::kOk) return wire.observer->on_close(admission.status, admission.cause);
+      wire.session = admission.session;
+      wire.observer->on_welcome(admission.welcome);
+      wire.observer->on_open(rigs[0].device->info());
+    }));
+    return std::make_unique<End>(*this, wire);
+  }
+
+  // Of the link that is open.
+  Wire* stripe(size_t number) {
+    const auto found = std::ranges::find_if(
+        wires, [number](const Wire& wire) { return wire.observer && wire.is_bulk && wire.stripe == number; });
+    return found == wires.end() ? nullptr : &*found;
+  }
+  static void cut(Wire& wire) {
+    if (wire.observer != nullptr) wire.observer->on_close(Status::kBroken, {});
+  }
+  void let_go() {
+    held.reset();
+    for (size_t index = 0; index < wires.size(); ++index)
+      deliver(wires[index]);  // NOLINT(modernize-loop-convert)
+  }
+  DeviceTime clock() const { return device::kStart + now().time_since_epoch(); }
+
+  unsigned cores = 0;
+  Duration per_kib{};
+  std::optional<size_t> held;  // that stripe's requests stay in the network
+  std::deque<Wire> wires;
+  size_t replaced = 0;
+
+ private:
+  class End : public Link {
+   public:
+    End(Path& path, Wire& wire) : path_(path), wire_(wire) {}
+    ~End() override {
+      wire_.observer = nullptr;
+      std::ranges::for_each(wire_.requests, &Request::end_loan);
+    }
+    void send(Op op, ByteView first, ByteView second) override {
+      lend(op, first, {.body = {second}});
+      wire_.requests.back().end_loan();
+    }
+    void lend(Op op, ByteView first, Loan loan) override {
+      const uint64_t size = wire_.is_bulk ? read_as<Range>(first).length : 0;
+      wire_.requests.push_back({op, copy_of(first), std::move(loan)});
+      wire_.bytes += size;
+      path_.free_at_ =
+          std::max(path_.free_at_, path_.now()) + path_.per_kib * static_cast<int64_t>(size >> 10);
+      path_.timers_.push_back(path_.at(path_.free_at_ + path_.round_trip, [&path = path_, &wire = wire_] {
+        ++wire.arrived;
+        path.deliver(wire);
+      }));
+    }
+    void revoke(const void* lender) override {
+      for (Request& request : wire_.requests) {
+        if (request.loan.lender == lender) request.end_loan();
+      }
+    }
+    Features features() const override { return path_.features; }
+    uint64_t progress() const override { return 0; }
+
+   private:
+    Path& path_;
+    Wire& wire_;
+  };
+
+  void deliver(Wire& wire) {
+    while (wire.arrived > 0 && !(wire.is_bulk && held == wire.stripe)) {
+      --wire.arrived;
+      Request request = std::move(wire.requests.front());
+      wire.requests.pop_front();
+      const auto place = request.loan.place;
+      request.end_loan();
+      const device::Reply reply =
+          device::Client{&*rigs[0].device, wire.session, {}, clock()}.send(request.op, request.payload);
+      rigs[0].drain();
+      rigs[0].sink.records.clear();
+      replaced += static_cast<size_t>(reply.status() == Status::kReplaced);
+      const bool placed = place.size() == 1 && reply.status() == Status::kOk;
+      if (placed) std::ranges::copy(reply.payload(), place[0].begin());
+      if (wire.observer == nullptr) continue;
+      wire.observer->on_reply({reply.status(), reply.header().cause, reply.header().now,
+                               placed ? ByteView() : reply.payload(), reply.header().counted != 0, placed});
+    }
+  }
+
+  std::deque<Timer> timers_;
+  Instant free_at_;
+};
+
+class Bulk : public testing::Test {
+ protected:
+  struct Call {
+    std::string outcome;  // empty until it ends
+    Duration took{};
+  };
+
+  void SetUp() override {
+    grant = grant_on_new_devices(path, 1, kSegmentBlocks);
+    grant.testimonies = std::make_shared<Testimonies>();
+    core.update(grant);
+    core.claim({16}, 1s, [this](Result<Handle> result) { claim = std::move(result.value()); });
+    path.pass(10ms);
+  }
+
+  const Call& access(uint64_t offset, Buffer buffer, Duration timeout = 10s) {
+    Call& call = calls.emplace_back();
+    core.access(claim, offset, std::move(buffer), timeout,
+                [this, &call, began = path.now()](Result<> result) {
+                  const std::string detail = result.ok() ? "ok" : Unavailable(result.error()).reason();
+                  call = {detail.empty() ? "failed" : detail, path.now() - began};
+                });
+    return call;
+  }
+  const Call& finish(const Call& call) {
+    while (call.outcome.empty()) path.pass(100us);
+    return call;
+  }
+  Bytes read(uint64_t offset, uint64_t size) {
+    Bytes bytes(size);
+    EXPECT_EQ(finish(access(offset, Target(bytes))).outcome, "ok");
+    return bytes;
+  }
+  Bytes new_value(uint64_t size) {
+    std::vector<uint64_t> words(size / sizeof(uint64_t));
+    for (size_t index = 0; index < words.size(); index += 64) words[index] = path.random();
+    return copy_of(bytes_of_all(words));
+  }
+  size_t count(std::string_view outcome) const { return std::ranges::count(calls, outcome, &Call::outcome); }
+  BulkChannel& channel() const { return claim->tenancy->session.bulk(); }
+
+  Path path;
+  Grant grant;
+  Bytes value = new_value(4 * kMiB);
+  std::deque<Call> calls;
+  WorkerCore core{path};
+  Handle claim;
+};
+
+// A MiB takes 10 ms.
+class Overload : public Bulk {
+ protected:
+  Overload() { path.per_kib = 10us; }
+  Source mib() const { return Source(value).first(kMiB); }
+};
+
+TEST_F(Overload, TwiceTheCapacityLeavesTheGoodputAndIsRefusedAtOnceWithNothingSent) {
+  for (int call = 0; call < 600; ++call, path.pass(5ms)) access(0, mib(), 200ms);
+  path.pass(1s);
+  EXPECT_GE(count("ok"), 280);
+  EXPECT_LE(count("failed"), 3);
+  const auto at_once = [](const Call& call) { return call.outcome == "busy" && call.took == 0s; };
+  EXPECT_GE(std::ranges::count_if(calls, at_once), count("busy") - 5);
+  EXPECT_LE(channel().changes_sent(), (600 - count("busy")) * (kMiB / kPieceBytes));
+  EXPECT_EQ(core.router().refused_as_busy(0), count("busy"));
+}
+
+TEST_F(Overload, ADeepLineThatEndsInTimeIsNotRefusedThoughTheDeviceStallsAndHurriedCallsAre) {
+  for (int round = 0; round < 4; ++round) {
+    for (int call = 0; call < 50; ++call) access(0, mib(), 2s);
+    path.pass(150ms);
+    EXPECT_EQ(access(0, mib(), 50ms).outcome, "busy");
+    if (round != 1) continue;
+    path.held = 0;
+    path.pass(300ms);
+    path.let_go();
+  }
+  path.pass(3s);
+  EXPECT_EQ(count("ok"), 200);
+}
+
+TEST_F(Overload, ABurstOnANewLinkHearsOfItsExcessLongBeforeItsTimeout) {
+  for (int call = 0; call < 300; ++call) access(0, mib(), 1s);
+  path.pass(100ms);
+  EXPECT_GE(count("busy"), 180);
+  path.pass(1s);
+  EXPECT_GE(count("ok"), 95);
+}
+
+TEST_F(Overload, IsForgottenOnceThePathIsQuickAgain) {
+  for (int call = 0; call < 100; ++call, path.pass(5ms)) access(0, mib(), 200ms);
+  path.per_kib = 1us;
+  path.pass(200ms);
+  calls.clear();
+  for (int call = 0; call < 150; ++call) access(0, mib(), 200ms);
+  path.pass(200ms);
+  EXPECT_EQ(count("ok"), 150);
+}
+
+TEST_F(Overload, ShortAccessesAndLongOnesDoNotStarveEachOther) {
+  for (int call = 0; call < 100; ++call) access(0, mib());
+  EXPECT_LT(finish(access(0, mib().first(64))).took, 50ms);
+  path.pass(2s);
+  for (int call = 0; call < 1000; ++call) access(0, mib().first(kPieceBytes));
+  EXPECT_LT(finish(access(0, mib())).took, 200ms);
+}
+
+TEST_F(Bulk, TheWindowFillsAPathWithALongDelay) {
+  path.round_trip = 8ms;
+  path.per_kib = 1us;
+  for (int call = 0; call < 64; ++call) access(0, Source(value));
+  EXPECT_LT(finish(calls.back()).took, 256 * 1024 * path.per_kib * 5 / 4);
+}
+
+class Striped : public Bulk {
+ protected:
+  void SetUp() override {
+    Bulk::SetUp();
+    path.cores = 3;
+    finish(access(0, Source(value)));
+    path.pass(10ms);
+    ASSERT_TRUE(channel().links().is_ready(3));
+    value = new_value(value.size());
+  }
+
+  // Of its four pieces, the three on stripes land.
+  void write_past_the_trunk() {
+    path.held = 0;
+    access(0, Source(value).first(kMiB));
+    path.pass(1ms);
+  }
+  void put_back(const device::Image& copy) {
+    path.rigs[0].device.reset();
+    copy.write_pieces(path.rigs[0].options.memory);
+    path.rigs[0].open(path.clock());
+  }
+  device::Admission hail(Purpose purpose, const Greeting& greeting) {
+    const Identity who = claim->tenancy->session.credential().for_purpose(purpose).identity;
+    return path.rigs[0].device->admit({}, who, path.clock(), {greeting, path.clock()});
+  }
+};
+
+TEST_F(Striped, AValueIsSharedOutAndComesBackWhole) {
+  for (Path::Wire& wire : path.wires) wire.bytes = 0;
+  EXPECT_EQ(finish(access(12345, Source(value))).outcome, "ok");
+  for (size_t stripe = 0; stripe <= 3; ++stripe) EXPECT_GE(path.stripe(stripe)->bytes, kMiB / 2);
+  EXPECT_TRUE(read(12345, value.size()) == value);
+}
+
+TEST_F(Striped, TheyGoUnusedWithNoCoreToSpareAndCloseWhenIdleAndOpenAgain) {
+  path.cores = 0;
+  const uint64_t before = path.stripe(1)->bytes;
+  finish(access(0, Source(value)));
+  EXPECT_EQ(path.stripe(1)->bytes, before);
+  path.pass(10s);
+  EXPECT_EQ(path.stripe(1), nullptr);
+  path.cores = 1;
+  EXPECT_TRUE(read(0, value.size()) == value);
+  path.pass(1ms);
+  EXPECT_TRUE(channel().links().is_ready(1));
+  EXPECT_EQ(channel().links().trunk().links_opened(), 1);
+  Path::cut(*path.stripe(0));
+  EXPECT_TRUE(read(0, value.size()) == value);
+}
+
+TEST_F(Bulk, ADeviceThatKnowsNoStripesIsOfferedNone) {
+  path.cores = 3;
+  path.features = kOwnFeatures.without(Feature::kStripes);
+  EXPECT_EQ(finish(access(0, Source(value))).outcome, "ok");
+  EXPECT_EQ(path.stripe(1), nullptr);
+}
+
+TEST_F(Striped, AccessesToTheSameBytesKeepTheirOrder) {
+  for (size_t slow = 0; slow <= 3; ++slow) {
+    const Bytes later = new_value(kMiB + kPieceBytes);
+    path.held = slow;
+    access(kPieceBytes, Source(value).first(kMiB));
+    const Call& last = access(0, Source(later));
+    path.pass(10ms);
+    path.let_go();
+    finish(last);
+    EXPECT_TRUE(read(0, later.size()) == later);
+  }
+}
+
+TEST_F(Striped, AWriteThatTimedOutLandsBeforeAnyLaterAccessAndFromItsOwnBytes) {
+  const Bytes meant = value;
+  path.held = 2;
+  EXPECT_EQ(finish(access(0, Source(value), 10ms)).outcome, "failed");
+  std::ranges::fill(value, std::byte{0xdd});
+  const Call& elsewhere = access(8 * kMiB, Source(value).first(8));
+  path.pass(100ms);
+  EXPECT_EQ(elsewhere.outcome, "");
+  path.let_go();
+  EXPECT_EQ(finish(elsewhere).outcome, "ok");
+  EXPECT_TRUE(read(0, meant.size()) == meant);
+}
+
+TEST_F(Striped, AReadThatTimedOutLeavesItsBufferAlone) {
+  path.held = 1;
+  EXPECT_EQ(finish(access(0, Target(value), 10ms)).outcome, "failed");
+  const Bytes reused = value;
+  path.let_go();
+  EXPECT_TRUE(value == reused);
+}
+
+TEST_F(Striped, AReleaseWaitsForEveryStripe) {
+  path.held = 3;
+  finish(access(0, Source(value), 10ms));
+  bool released = false;
+  core.release(claim, 10s, [&released](Result<bool> result) { released = result.value(); });
+  path.pass(1s);
+  EXPECT_FALSE(released);
+  path.let_go();
+  path.pass(10ms);
+  EXPECT_TRUE(released);
+}
+
+TEST_F(Striped, WhatASilentOrBrokenStripeHadIsSentAgainAndNeverLandsLater) {
+  for (const bool breaks : {true, false}) {
+    path.held = 2;
+    const Call& first = access(0, Source(value));
+    path.pass(1ms);
+    if (breaks) Path::cut(*path.stripe(2));
+    EXPECT_EQ(finish(first).outcome, "ok");
+    EXPECT_TRUE(read(0, value.size()) == value);
+    const Bytes later = new_value(value.size());
+    finish(access(0, Source(later)));
+    path.let_go();
+    EXPECT_GT(std::exchange(path.replaced, 0), 0);
+    EXPECT_TRUE(read(0, later.size()) == later);
+    path.pass(10ms);
+  }
+}
+
+TEST_F(Striped, ARestoreThatLostOnlyTheirStoresIsShownByEitherLinkAndByTheAgent) {
+  const device::Image copy(path.rigs[0].options.memory);
+  write_past_the_trunk();
+  for (const Path::Wire* wire : {&path.wires.front(), path.stripe(0)}) {
+    Greeting greeting = wire->observer->greeting();
+    greeting.last.requests = 1000;
+    for (StripeCounts& stripe : greeting.stripes) stripe.requests = 1000;
+    put_back(copy);
+    EXPECT_EQ(hail(wire->session.identity.purpose, greeting).cause, FenceCause::kDeviceLost);
+  }
+  put_back(copy);
+  const Identity& worker = claim->tenancy->session.identity();
+  const device::Client agent =
+      path.rigs[0].connect({worker.device, worker.incarnation, {}, 0, worker.head, Role::kAgent});
+  EXPECT_EQ(agent.command(Op::kTestify, grant.testimonies->front().read()), Status::kFenced);
+}
+
+TEST_F(Striped, ATwinThatLacksOnlyTheirRequestsIsFoundOut) {
+  Greeting twins = path.stripe(0)->observer->greeting();
+  twins.last.requests = channel().links().trunk().requests_sent();
+  for (size_t stripe = 1; stripe <= 3; ++stripe)
+    twins.stripes[stripe - 1].requests = channel().links()[stripe].requests_sent();
+  const device::Image copy(path.rigs[0].options.memory);
+  write_past_the_trunk();
+  EXPECT_EQ(hail(Purpose::kBulk, twins).cause, FenceCause::kCopied);
+  put_back(copy);
+  EXPECT_EQ(hail(Purpose::kBulk, twins).status, Status::kOk);
+}
+
+TEST_F(Striped, OnlyAnOpenTrunkCanBeJoined) {
+  Greeting greeting = path.stripe(1)->observer->greeting();
+  EXPECT_EQ(hail(Purpose::kClaims, greeting).status, Status::kBadRequest);
+  greeting.stripe = kMaxStripes + 1;
+  EXPECT_EQ(hail(Purpose::kBulk, greeting).status, Status::kBadRequest);
+  greeting.stripe = kMaxStripes;
+  EXPECT_EQ(hail(Purpose::kBulk, greeting).status, Status::kOk);
+  Path::cut(*path.stripe(0));
+  read(0, 8);
+  EXPECT_EQ(hail(Purpose::kBulk, greeting).status, Status::kReplaced);
+  greeting.last = path.stripe(0)->observer->greeting().last;
+  path.rigs[0].open(path.clock());
+  EXPECT_EQ(hail(Purpose::kBulk, greeting).status, Status::kReplaced);
+}
+
+}  // namespace
+}  // namespace tenure::worker
