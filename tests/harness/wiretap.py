@@ -7,7 +7,7 @@ import struct
 import threading
 import time
 
-HELLO, PROOF = 88, 32 + 72  # with its greeting
+HELLO, PROOF = 88, 32 + 112  # with its greeting
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
 OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5, "sweep": 13}
 

@@ -96,7 +96,7 @@ TEST(Handshake, EitherSideCanInsistOnEncryption) {
 
 // The bits that ask for encryption are among these.
 TEST(Handshake, NoByteCanBeChangedOnTheWay) {
-  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting);
+  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + offsetof(Greeting, stripe);
   for (size_t position = 0; position < kToDevice + sizeof(Verdict) + sizeof(Welcome); ++position) {
     Talk talk(true, true);
     talk.run(position);
@@ -109,12 +109,13 @@ TEST(Handshake, CarriesAGreetingAndAWelcomeThatCannotBeChangedEither) {
   constexpr size_t kAll =
       sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting) + sizeof(Verdict) + sizeof(Welcome);
   for (size_t position = 0; position <= kAll; ++position) {
-    Talk talk(false, false);
-    talk.client.greet({.last = {kToken, 3}});
+    Talk talk(false, false, kOwnFeatures);
+    talk.client.greet({.last = {kToken, 3}, .stripe = 2});
     talk.run(position);
     ASSERT_EQ(talk.opened(), position == kAll) << position;
     if (position < kAll) continue;
     EXPECT_EQ(talk.device.greeting().last, (LastLink{kToken, 3}));
+    EXPECT_EQ(talk.device.greeting().stripe, 2);
     EXPECT_EQ(talk.client.welcome().token, kToken);
   }
 }
