@@ -28,26 +28,29 @@ def place(claim, offset, size):
 class Scribbler:
     """One thread. A timeout interrupts three of its writes in ten, and faults interrupt more."""
 
+    REST = 40  # times the load's pace
+
     def __init__(self, user):
         self.user = user
         self.random = user.random
 
     def live(self):
         while not self.user.phases.resting.wait(
-            self.random.expovariate(1 / (40 * self.user.load.options.pace))
+            self.random.expovariate(1 / (self.REST * self.user.load.options.pace))
         ):
             if claim := self.user.claim(self.random.randint(1, 2), False, 0.5):
                 self.use(claim)
                 self.user.release(claim, 0.5)
         return []
 
+    def some_size(self):
+        return 1 + self.random.getrandbits(self.random.choices([self.random.randrange(20), 21], [50, 1])[0])
+
     def use(self, claim):
         edge = self.random.choice(EDGES)
         middle = self.random.randrange(0, claim.size + 1, edge)
         for _ in range(self.random.randint(1, 4)):
-            size = 1 + self.random.getrandbits(
-                self.random.choices([self.random.randrange(20), 21], [50, 1])[0]
-            )
+            size = self.some_size()
             offset = middle - self.random.choice([0, size, self.random.randint(-size, 2 * size)])
             offset = min(max(offset, 0), claim.size - 1)
             size = min(size, claim.size - offset)
@@ -82,3 +85,12 @@ class Scribbler:
             buffers=len(buffers),
             timeout=0.5,
         )
+
+
+class Striper(Scribbler):
+    """Its writes are long enough for several connections to share them."""
+
+    REST = 200
+
+    def some_size(self):
+        return self.random.randint(1 << 20, 3 << 20)

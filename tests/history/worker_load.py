@@ -10,7 +10,7 @@ import signal
 import time
 
 import cells
-from byte_load import Scribbler
+from byte_load import Scribbler, Striper
 
 import tenure
 
@@ -41,6 +41,7 @@ class Load:
         users = map(self.user, range(MIXERS + 8))
         busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
         busy.append(Scribbler(self.user("bytes")).live)
+        busy.append(Striper(self.user("stripes")).live)
         busy += [self.user("hurried").hurry] * self.options.hurries
         gift, extent, hasty, rushed, late, kept, listener = users
         return busy, [

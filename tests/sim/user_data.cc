@@ -13,11 +13,15 @@ constexpr uint64_t kRawOffset = 8192;
 // memory has an earlier holder's stamp where a later one reads.
 constexpr auto kOddOffsets = std::to_array<uint64_t>({21, 1001, 4085, 16384, 16384 + 1001, (256 << 10) - 8});
 
+// A long access has a stamp at the start of each piece, and keeps away from the other stamps.
+constexpr uint64_t kLongOffset = 2 * worker::kPieceBytes;
+constexpr size_t kLongPieces = 6;
+
 using Pair = std::array<uint64_t, 2>;
 
-worker::Buffer buffer_over(Pair& pair, bool writes) {
-  if (writes) return bytes_of(pair);
-  return worker::Target(std::as_writable_bytes(std::span(pair)));
+worker::Buffer buffer_over(std::span<uint64_t> words, bool writes) {
+  if (writes) return std::as_bytes(words);
+  return std::as_writable_bytes(words);
 }
 
 }  // namespace
@@ -26,7 +30,8 @@ void User::read_every_claim() {
   for (const ClaimRef& claim : held_) access(claim, false, kPatient);
 }
 
-// Two stamps: at the start of a block, on both sides of it, or somewhere inside.
+// Two stamps: at the start of a block, on both sides of it, or somewhere inside. Now and then it is long
+// enough for stripes.
 void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
   if (claim->is_busy()) return;
   claim->busy = true;
@@ -38,26 +43,34 @@ void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
   } else if (block > 0 && chance_.one_in(4)) {
     offset -= sizeof(uint64_t);
   }
+  const Pair drawn{chance_.bits(), chance_.bits()};
+  const bool is_long = process.spare_cores() > 0 && drawn[0] % 8 == 0;
+  if (is_long) offset = block * kBlockBytes + kLongOffset;
+  const size_t count = is_long ? kLongPieces : 2;
+  const size_t stride = is_long ? worker::kPieceBytes / sizeof(uint64_t) : 1;
   const bool was_let_go = claim->let_go[block] || claim->let_go[offset / kBlockBytes];
   // Freed with the answer, so that AddressSanitizer sees any later use.
-  auto pair = std::make_unique<Pair>(Pair{chance_.bits(), chance_.bits()});
-  const worker::Buffer buffer = buffer_over(*pair, writes);
+  std::vector<uint64_t> words((count - 1) * stride + 1);
+  for (size_t index = 0; index < count; ++index) words[index * stride] = drawn[index % 2] + index / 2;
+  const worker::Buffer buffer = buffer_over(words, writes);
   world_.scheduler.trace("{} {} claim {} at {}", process.name, writes ? "writes" : "reads", claim->handle->id,
                          offset);
 
-  auto judge = [=, this, pair = std::move(pair)](Result<>& result) {
+  auto judge = [=, this, words = std::move(words)](Result<>& result) {
     claim->busy = false;
     if (!result.ok()) judge_error(*claim, result.error(), was_let_go);
     if (result.ok() && was_let_go) {
       world_.scheduler.fail("promise 1: {} used a claim that it had let go", process.name);
     }
-    for (size_t half = 0; half < 2; ++half) {
-      const uint64_t at = offset + half * sizeof(uint64_t);
+    if (!result.ok() && Unavailable(result.error()).reason() == "busy")
+      return world_.scheduler.count("accesses refused as busy");
+    for (size_t index = 0; index < words.size(); index += stride) {
+      const uint64_t at = offset + index * sizeof(uint64_t);
       const Address address = address_of(claim->wins[at / kBlockBytes].block) + at % kBlockBytes;
       std::vector<uint64_t>& stamps = claim->stamps->try_emplace(address, 1, 0).first->second;
       if (writes && result.ok()) stamps.clear();
-      if (writes) stamps.push_back((*pair)[half]);
-      if (!writes && result.ok()) judge_read(stamps, (*pair)[half]);
+      if (writes) stamps.push_back(words[index]);
+      if (!writes && result.ok()) judge_read(stamps, words[index]);
     }
   };
   perhaps_cancel(core().access(claim->handle, offset, buffer, timeout,
