@@ -29,6 +29,7 @@ inline bool is_revocation(const Layout& layout, const Cas& cas) {
              layout.policy.at(layout.policy.index_of(cas.address)) + offsetof(PolicyRecord, key_floor);
 }
 
+bool is_well_formed(const Layout& layout, const Range& range);
 bool is_well_formed(const Identity& identity);
 
 }  // namespace tenure::device

@@ -9,6 +9,7 @@
 
 #include "core/base/cgroup.h"
 #include "core/config/keys.h"
+#include "core/runtime/loan.h"
 
 namespace tenure::server {
 namespace {
@@ -81,6 +82,13 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
       caller.role == Role::kWorker ? Status::kDenied : device_.admit(lane, caller, now).status;
   service_.execute(caller, standing, op, payload, reply, now);
   return now;
+}
+
+DeviceTime Pool::store(device::Lane lane, const device::Session& session, const Range& range,
+                       std::span<const ByteView> bytes, device::ReplyBuffer& reply, DeviceTime now) {
+  if (raw(range.address) >= info().blocks * kBlockBytes || range.length != size_of_all(bytes))
+    return Backend::store(lane, session, range, bytes, reply, now);
+  return device_.store(lane, session, range, bytes, reply, now);
 }
 
 void Pool::note_places(const std::filesystem::path& memory, const std::filesystem::path& ring_socket) {
