@@ -61,6 +61,7 @@ class LoansTest : public testing::TestWithParam<std::tuple<Via, bool>> {
  protected:
   LoansTest() {
     if (threaded()) loop.allow_threads();
+    options.lanes = {.transfers = 3, .cores = 2};
     server.emplace(options).start(mirror);
     connect(caller, Head{1});
   }
@@ -198,6 +199,27 @@ TEST_P(LoansTest, AChildThatIsForkedInMidTransferMayDestroyTheLink) {
   EXPECT_EQ(status, 0);
   ASSERT_TRUE(await_replies(caller, 32));
   EXPECT_TRUE(places == bodies);
+}
+
+TEST_P(LoansTest, ASmallAccessDoesNotWaitBehindOtherHostsLargeOnes) {
+  mirror.paused = true;
+  std::array<Caller, 5> others;
+  for (size_t index = 0; index < others.size(); ++index) {
+    connect(others[index], Head{2} + index);
+    lend(others[index], index < 4 ? kPiece : 64, this);
+    ASSERT_TRUE(eventually(loop, [&] { return mirror.begun > 0; }));
+  }
+  EXPECT_TRUE(await_replies(others.back(), 1));
+}
+
+TEST_P(LoansTest, MoreTransfersThanCoresAllFinishAsTheyMoveBetweenLanes) {
+  std::array<Caller, 6> others;
+  for (size_t index = 0; index < others.size(); ++index) connect(others[index], Head{2} + index);
+  for (size_t index = 0; index < 20 * others.size(); ++index)
+    lend(others[index % others.size()], kPiece, this);
+  for (const Caller& other : others) ASSERT_TRUE(await_replies(other, 20));
+  EXPECT_TRUE(places == bodies);
+  EXPECT_TRUE(eventually(loop, [&] { return server->counters().buffer_bytes == 0; }));
 }
 
 }  // namespace

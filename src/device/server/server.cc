@@ -67,6 +67,10 @@ Server::Parts::Parts(ServerOptions given)
   add(Purpose::kClaims, options.lanes.claims);
   add(Purpose::kBulk, options.lanes.bulk + options.lanes.transfers);
   add(Purpose::kService, 1);
+  for (Lane& lane : lanes) {
+    if (lane.purpose() == Purpose::kBulk)
+      (kin.small.size() < options.lanes.bulk ? kin.small : kin.transfers).push_back(&lane);
+  }
 }
 
 void Server::Parts::assign(Arrival arrival) {
@@ -76,7 +80,8 @@ void Server::Parts::assign(Arrival arrival) {
   const Purpose asked = arrival.session.identity.purpose;
   const Purpose purpose = asked == Purpose::kLetters ? Purpose::kBulk : asked;
   const auto rank = [&](const Lane& lane) {
-    return std::pair(lane.purpose() != purpose, lane.connections());
+    return std::pair(lane.purpose() != purpose || std::ranges::count(kin.transfers, &lane) > 0,
+                     lane.connections());
   };
   std::ranges::min_element(lanes, {}, rank)->adopt(std::move(arrival));
 }
@@ -95,10 +100,7 @@ void Server::start(Backend& backend) {
   std::map<Purpose, std::vector<Lane*>> by_purpose;
   for (Lane& lane : parts_->lanes) by_purpose[lane.purpose()].push_back(&lane);
   const LaneCounts& counts = parts_->options.lanes;
-  std::vector<Lane*>& bulk_lanes = by_purpose[Purpose::kBulk];
-  parts_->kin.transfers.assign(bulk_lanes.begin() + counts.bulk, bulk_lanes.end());
-  bulk_lanes.resize(counts.bulk);
-  parts_->kin.small = bulk_lanes;
+  by_purpose[Purpose::kBulk] = parts_->kin.small;
   for (Lane& lane : parts_->lanes)
     lane.start(backend, lane.purpose() == Purpose::kBulk && counts.transfers > 0 ? &parts_->kin : nullptr);
 
