@@ -22,7 +22,8 @@ class ByteQueue {
   void commit(size_t size) { end_ += size; }
 
   void append(ByteView bytes) {
-    std::ranges::copy(bytes, prepare(bytes.size()).begin());
+    // Not ranges::copy, which GCC 12 makes a slow loop of.
+    std::copy_n(bytes.data(), bytes.size(), prepare(bytes.size()).data());
     commit(bytes.size());
   }
 
@@ -53,7 +54,7 @@ class ByteQueue {
     } else {
       capacity_ = std::max(kSmallest, 2 * held + more);
       auto larger = std::make_unique_for_overwrite<std::byte[]>(capacity_);
-      std::ranges::copy(view(), larger.get());
+      std::copy_n(view().data(), held, larger.get());
       data_ = std::move(larger);
     }
     begin_ = 0;

@@ -23,7 +23,9 @@ void Conversation::Lent<Span>::advance(size_t bytes) {
 }
 
 Conversation::Conversation(std::unique_ptr<Pipe> pipe, Features features)
-    : pipe_(std::move(pipe)), packs_(packs(*pipe_, features)) {}
+    : pipe_(std::move(pipe)),
+      packs_(packs(*pipe_, features)),
+      pads_(pipe_->is_sound_ring() && features.has(Feature::kPadding)) {}
 
 void Conversation::send(Op op, ByteView first, ByteView second) {
   const std::optional<Bytes> packed =
@@ -45,9 +47,17 @@ void Conversation::lend(Op op, ByteView first, Loan loan) {
   ++requests_;
   const size_t size = size_of_all(loan.body);
   ByteQueue& output = pipe_->output();
-  output.append(bytes_of(RequestHeader{static_cast<uint32_t>(first.size() + size), op}));
-  output.append(first);
-  if (is_worth_lending(size, loan.body.size())) {
+  RequestHeader header{static_cast<uint32_t>(first.size() + size), op};
+  const bool is_lent = is_worth_lending(size, loan.body.size());
+  ByteView padding;
+  if (is_lent && pads_) {
+    auto* const largest = std::ranges::max_element(loan.body, {}, &ByteView::size);
+    const size_t before =
+        backlog() + sizeof header + first.size() + size_of_all(std::span(loan.body.data(), largest));
+    padding = pad(header, pipe_->ring()->written() + before, reinterpret_cast<uintptr_t>(largest->data()));
+  }
+  for (const ByteView part : {bytes_of(header), padding, first}) output.append(part);
+  if (is_lent) {
     const size_t position = output.size() - std::exchange(output_before_, output.size());
     bodies_.push_back({loan.lender, std::move(loan.body), std::move(loan.on_moved), size, position});
     lent_bytes_ += size;
@@ -114,7 +124,7 @@ std::optional<ReplyView> Conversation::next_reply() {
     const bool has_place = !places_.empty() && places_.front().position == replies_;
     if (has_place && header.size == places_.front().left && header.status == Status::kOk &&
         header.packed == 0) {
-      input.consume(sizeof header);
+      input.consume(frame.start);
       reply.payload = {};
       reply.placed = true;
       placing_ = reply;

@@ -57,6 +57,7 @@ class Conversation {
 
   const std::unique_ptr<Pipe> pipe_;
   const bool packs_;
+  const bool pads_;
 
   std::deque<Lent<ByteView>> bodies_;
   size_t lent_bytes_ = 0;

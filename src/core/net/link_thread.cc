@@ -44,7 +44,7 @@ LinkThread::~LinkThread() {
 
 void LinkThread::lend(Op op, Bytes first, Loan loan) {
   lenders_.push_back(loan.lender);
-  backlog_ += sizeof(RequestHeader) + first.size() + size_of_all(loan.body);
+  unadmitted_ += sizeof(RequestHeader) + first.size() + size_of_all(loan.body);
   {
     const MutexLock mail(mail_);
     requests_.push_back({op, std::move(first), std::move(loan)});
@@ -114,6 +114,8 @@ bool LinkThread::look(int milliseconds) {
 void LinkThread::admit_requests() {
   for (Request& request : std::exchange(requests_, {}))
     conversation_->lend(request.op, request.first, std::move(request.loan));
+  backlog_ = conversation_->backlog();
+  unadmitted_ = 0;
 }
 
 // Moves about one piece each way, and returns whether any byte moved. The analysis cannot follow locks that
@@ -125,9 +127,8 @@ bool LinkThread::step() ABSL_NO_THREAD_SAFETY_ANALYSIS {
   admit_requests();
   mail.unlock();
 
-  const size_t backlog = conversation_->backlog();
   conversation_->write();
-  backlog_ -= backlog - conversation_->backlog();
+  backlog_ = conversation_->backlog();
   can_write_ = conversation_->can_write_more();
   std::vector<Answer> answers;
   conversation_->begin_reading();

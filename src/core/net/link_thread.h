@@ -24,7 +24,7 @@ class LinkThread {
   void lend(Op op, Bytes first, Loan loan);
   void revoke(const void* lender);
   uint64_t progress() const { return progress_; }
-  size_t backlog() const { return backlog_; }
+  size_t backlog() const { return unadmitted_ + backlog_; }
 
   bool has_news() const { return has_news_; }
   // Returns whether the conversation has ended after these.
@@ -63,7 +63,8 @@ class LinkThread {
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<uint64_t> progress_ = 0;
-  std::atomic<size_t> backlog_ = 0;
+  std::atomic<size_t> unadmitted_ = 0;  // bytes of `requests_`
+  std::atomic<size_t> backlog_ = 0;     // the conversation's
   std::thread thread_;
 };
 

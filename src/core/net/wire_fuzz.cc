@@ -39,7 +39,7 @@ void split(FuzzedDataProvider& input) {
     Frame<Header> frame;
     for (; (frame = first_frame<Header>(buffer.view())).whole(); parsed += frame.size()) {
       require(std::ranges::equal(frame.payload,
-                                 ByteView(stream).subspan(parsed + sizeof(Header), frame.header.size)));
+                                 ByteView(stream).subspan(parsed + frame.start, frame.header.size)));
       buffer.consume(frame.size());
     }
     if (frame.malformed) return;

@@ -17,6 +17,7 @@ enum class Feature : uint8_t {
   kFenceWorkers = 9,  // see Fence::workers_only
   kStripes = 10,      // see greeting.h
   kGcm = 13,          // records are sealed with AES-256-GCM
+  kPadding = 14,      // a frame's header may be followed by padding
 };
 
 struct Features {
@@ -38,6 +39,7 @@ inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kPackedFrames)
                                              .with(Feature::kStripes)
                                              .with(Feature::kGcm)
+                                             .with(Feature::kPadding)
                                              .with(Feature::kSweep)
                                              .with(Feature::kFenceWorkers)
                                              .with(Feature::kQuorum)
