@@ -77,6 +77,7 @@ class IpsecMbGcm final : public Aead {
   void set_key(const Key& key) override { IMB_AES256_GCM_PRE(&calls_, key.data(), &key_); }
 
   bool run(uint64_t number, ByteView from, std::byte* to, Tag& tag) override {
+    if (seals_ && from.size() > kStep) return seal_cold(number, from, to, tag);
     gcm_context_data context;
     Tag found = {~tag[0]};  // so that a call which the library refuses opens nothing
     (seals_ ? calls_.gcm256_enc : calls_.gcm256_dec)(&key_, &context, chars(to), chars(from.data()),
@@ -87,6 +88,22 @@ class IpsecMbGcm final : public Aead {
   }
 
  private:
+  static constexpr size_t kStep = 3 << 10;
+
+  // The processor's own prefetching stops at each page.
+  bool seal_cold(uint64_t number, ByteView from, std::byte* to, Tag& tag) const {
+    gcm_context_data context;
+    calls_.gcm256_init(&key_, &context, nonce_of(number).data(), nullptr, 0);
+    for (size_t done = 0, fetched = 0; done < from.size(); done += kStep) {
+      for (; fetched < std::min(done + 3 * kStep, from.size()); fetched += 64)
+        __builtin_prefetch(&from[fetched]);
+      calls_.gcm256_enc_update(&key_, &context, chars(to + done), chars(&from[done]),
+                               std::min(kStep, from.size() - done));
+    }
+    calls_.gcm256_enc_finalize(&key_, &context, chars(tag.data()), tag.size());
+    return true;
+  }
+
   alignas(64) gcm_key_data key_{};  // its header says so only if LINUX is defined
   const IMB_MGR& calls_;
   const bool seals_;

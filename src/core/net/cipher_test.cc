@@ -52,6 +52,15 @@ TEST_F(GcmTest, AChangedRecordLeavesOnlyZerosWhereItWasOpened) {
   }
 }
 
+TEST_F(GcmTest, AnotherLibraryOpensRecordsOfAnyLength) {
+  uint64_t number = 0;
+  for (const size_t length : {1, 3071, 3072, 3073, 6144, 50'001, 65'536}) {
+    sender.seal(Bytes(length, std::byte{7}), sealed);
+    EXPECT_TRUE(opens_by_the_book(sealed.view(), number++, 0)) << length;
+    sealed = {};
+  }
+}
+
 TEST_F(GcmTest, ARepeatIsRefused) {
   sender.seal(bytes_of("once"), sealed);
   sealed.append(copy_of(sealed.view()));
