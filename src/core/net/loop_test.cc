@@ -43,6 +43,15 @@ TEST(Loop, SleepsOnceForEachTimer) {
   EXPECT_LT(sleeps() - before, 110);
 }
 
+TEST(Loop, SleepsAgainAfterAWakeThoughNobodyWaits) {
+  Loop loop;
+  loop.set_attended(false);
+  loop.wake();
+  int turns = 0;
+  for (const Instant end = loop.now() + 20ms; loop.now() < end; ++turns) loop.turn(end);
+  EXPECT_LT(turns, 5);
+}
+
 TEST(Loop, ATurnWhoseTimeIsPastStillSeesEveryReadyDescriptor) {
   Loop loop;
   unsigned calls = 0;
