@@ -134,8 +134,13 @@ void Cache::check_key(std::string_view key) { check_length(key, "key"); }
 void Cache::set_many(std::span<CacheSet> items) {
   for (const CacheSet& item : items) check_key(item.key);
   cache::Call::run(parts_->options, [&] {
-    if (parts_->shared) return parts_->shared->set(parts_->host(), items);
-    cache::set_values(parts_->host(), parts_->options, cache::KeyNames(parts_->options), items);
+    cache::HostAccess& host = parts_->host();
+    if (parts_->shared) {
+      parts_->shared->set(host, items);
+    } else {
+      cache::set_values(host, parts_->options, cache::KeyNames(parts_->options), items);
+    }
+    host.count_sets(parts_->options, items);
   });
 }
 
@@ -206,7 +211,7 @@ std::vector<std::optional<unsigned>> Cache::where_many(std::span<const std::stri
 void Cache::count_misses(uint64_t count) {
   cache::Call::run(parts_->options, [&] {
     cache::HostAccess& host = parts_->host();
-    host.count_gets(host.view().index.get(), 0, count);
+    host.count_gets(parts_->options, host.view().index.get(), 0, count);
   });
 }
 

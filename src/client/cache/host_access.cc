@@ -293,17 +293,23 @@ bool HostAccess::erase_in(const CacheOptions& options, const std::function<void(
   return true;
 }
 
-void HostAccess::count_gets(const Index* index, uint64_t hits, uint64_t misses) {
+void HostAccess::count_gets(const CacheOptions& options, const Index* index, uint64_t hits, uint64_t misses,
+                            uint64_t remote) {
   if (index != nullptr) index->count_gets(hits, misses);
-  hits_ += hits;
-  misses_ += misses;
+  counts_.add(options, CacheEvent::kLocalHit, hits - remote);
+  counts_.add(options, CacheEvent::kRemoteHit, remote);
+  counts_.add(options, CacheEvent::kMiss, misses);
+}
+
+void HostAccess::count_sets(const CacheOptions& options, std::span<const CacheSet> items) {
+  const uint64_t stored = std::ranges::count(items, true, &CacheSet::stored);
+  counts_.add(options, CacheEvent::kStored, stored);
+  counts_.add(options, CacheEvent::kFailed, items.size() - stored);
 }
 
 void HostAccess::report_counts() {
-  Worker* const worker = view().worker;
-  if (worker == nullptr) return;
-  if (hits_ > 0) worker->count("cache_hits", hits_.exchange(0));
-  if (misses_ > 0) worker->count("cache_misses", misses_.exchange(0));
+  const IndexAndWorker present = view();
+  if (present.worker != nullptr) counts_.report(*present.worker, present.index.get());
 }
 
 std::unique_ptr<KeeperLink> HostAccess::borrow_link() {

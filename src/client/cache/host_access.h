@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "client/cache/counts.h"
 #include "client/cache/keeper_link.h"
 #include "client/cache/names.h"
 #include "client/cache/sharing/switchboard.h"
@@ -55,7 +56,10 @@ class HostAccess {
   IndexAndWorker view();
   // Runs `erase` on the host's present index. False if there is none that can be opened.
   bool erase_in(const CacheOptions& options, const std::function<void(const Index&)>& erase);
-  void count_gets(const Index* index, uint64_t hits, uint64_t misses);
+  // `remote` of the hits came from other hosts.
+  void count_gets(const CacheOptions& options, const Index* index, uint64_t hits, uint64_t misses,
+                  uint64_t remote = 0);
+  void count_sets(const CacheOptions& options, std::span<const CacheSet> items);
 
   // Null while the keeper is out of reach; it may also throw. Closing a link abandons its unfinished
   // reservations.
@@ -86,8 +90,7 @@ class HostAccess {
   std::recursive_mutex first_join_;  // a signal handler may open a cache during it
   bool join_begun_ = false;          // under first_join_
   std::atomic<bool> stopping_ = false;
-  std::atomic<uint64_t> hits_ = 0;  // not yet reported to the agent
-  std::atomic<uint64_t> misses_ = 0;
+  UserCounts counts_;
   Switchboard switchboard_;
 
   // Held while a `warn` runs, so that its Cache outlives it. It is never taken under mutex_.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/pool/service_links.h"
+#include "core/protocol/traffic.h"
 
 namespace tenure::control {
 
@@ -28,6 +29,7 @@ struct DeviceReport {
   std::set<std::pair<Role, Head>> on_next_key;
   // The connected parties that can use only 16 devices. Nothing, if the device itself is such a one.
   std::optional<std::set<std::pair<Role, Head>>> narrow;
+  TrafficByHead traffic;
 
   Duration managers_silence() const;  // since any of them was heard
 };

@@ -34,6 +34,16 @@ struct ServiceRequest {
   std::array<uint8_t, 5> zero{};
 };
 
+// A question's id says what it is about.
+enum class AgentTopic : uint8_t { kHoldings, kTotals };
+inline constexpr uint64_t kTotalsMark = 0x544f544c;  // "TOTL"
+constexpr uint64_t question_id(AgentTopic topic, uint64_t random) {
+  return topic == AgentTopic::kTotals ? kTotalsMark << 32 | random >> 32 : random | uint64_t{1} << 63;
+}
+constexpr AgentTopic topic_of(uint64_t id) {
+  return id >> 32 == kTotalsMark ? AgentTopic::kTotals : AgentTopic::kHoldings;
+}
+
 struct LogPiece {
   uint64_t file = 0;  // differs once the log has been replaced
   uint64_t file_bytes = 0;

@@ -21,10 +21,15 @@ Task<> Answerer::answer_all(DeviceIndex device) {
     co_await sleep(links_.runtime(), kRestAfterNothing);
     co_return;
   }
-  Task<std::string> asking = holdings_();
-  const std::string answer = co_await asking;
+  std::map<AgentTopic, std::string> answers;
   for (size_t index = 0; index < ids.payload.size() / sizeof(uint64_t); ++index) {
-    co_await send(device, read_as<uint64_t>(ids.payload, index), bytes_of_all(answer));
+    const auto id = read_as<uint64_t>(ids.payload, index);
+    std::string& answer = answers[topic_of(id)];
+    if (answer.empty()) {
+      Task<std::string> asking = ask_(topic_of(id));
+      answer = co_await asking;
+    }
+    co_await send(device, id, bytes_of_all(answer));
   }
 }
 

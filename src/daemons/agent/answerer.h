@@ -1,4 +1,4 @@
-// Answers the leak check's questions, which wait for this host at a device. See device/server/questions.h.
+// Answers the questions that wait for this host at a device. See device/server/questions.h.
 #pragma once
 
 #include <map>
@@ -9,9 +9,9 @@ namespace tenure::agent {
 
 class Answerer {
  public:
-  // `holdings` asks the host's workers what they hold, and gives the answer's text.
-  Answerer(control::ServiceLinks& links, std::function<Task<std::string>()> holdings)
-      : links_(links), holdings_(std::move(holdings)) {}
+  // `ask` asks the host's workers, and gives the answer's text.
+  Answerer(control::ServiceLinks& links, std::function<Task<std::string>(AgentTopic)> ask)
+      : links_(links), ask_(std::move(ask)) {}
 
   // The device has rung, so it may have questions. A ring that this misses is repeated.
   void look(DeviceIndex device);
@@ -21,7 +21,7 @@ class Answerer {
   Task<> send(DeviceIndex device, uint64_t id, ByteView answer);
 
   control::ServiceLinks& links_;
-  const std::function<Task<std::string>()> holdings_;
+  const std::function<Task<std::string>(AgentTopic)> ask_;
   std::map<DeviceIndex, Task<>> tasks_;
 };
 

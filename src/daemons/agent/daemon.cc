@@ -75,7 +75,10 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
           {{.key_generation = options.key_generation, .head = head_, .role = Role::kAgent}, options.key},
           options.devices),
       agent_(loop, std::move(options), *this, folder_.load()),
-      answerer_(services_, [this] { return list_holdings(); }),
+      answerer_(services_,
+                [this](AgentTopic topic) {
+                  return topic == AgentTopic::kTotals ? list_totals() : list_holdings();
+                }),
       notices_(
           services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); },
           config.hosts.size()),
@@ -354,20 +357,35 @@ Task<Json> Daemon::ask_workers(std::string topic) {
   const Json silence(Json::value_t::discarded);
   Json workers = Json::array();
   std::vector<Future<Json>> answers;
+  std::vector<Use> uses;
   for (const auto& [slot, member] : agent_.state().members) {
     workers.push_back({{"slot", slot}, {"name", member.name}, {"version", member.version}});
+    uses.push_back(member.use);
     answers.push_back(Future<Json>(loop_).or_after(kAnswerLimit, silence));
     Peer* peer = peer_of(member.use);
     if (peer != nullptr && post(peer->socket, "ask", {{"id", id}, {"topic", topic}})) {
       peer->questions.emplace(id, answers.back().setter());
     }
   }
+  std::map<Use, const Json*> by_use;
   for (size_t index = 0; index < answers.size(); ++index) {
     Json answer = co_await answers[index];
-    if (!answer.is_discarded()) workers[index]["answer"] = std::move(answer);
+    if (!answer.is_discarded()) by_use[uses[index]] = &(workers[index]["answer"] = std::move(answer));
   }
-  Json all = {{"head", head_}, {"workers", std::move(workers)}};
+  Json all = {{"head", head_}};
+  if (topic == "metrics") {
+    activity_.add(by_use, agent_.state());
+    all["totals"] = activity_.totals();
+  }
+  all["workers"] = std::move(workers);
   co_return all;
+}
+
+Task<std::string> Daemon::list_totals() {
+  Task<Json> asking = ask_workers("metrics");
+  Json all = co_await asking;
+  all.erase("workers");
+  co_return dump(all);
 }
 
 Task<std::string> Daemon::list_holdings() {

@@ -6,6 +6,7 @@
 
 #include "client/agent_link/messages.h"
 #include "core/net/loop.h"
+#include "daemons/agent/activity.h"
 #include "daemons/agent/agent.h"
 #include "daemons/agent/answerer.h"
 #include "daemons/agent/cache_watch.h"
@@ -67,6 +68,7 @@ class Daemon : private AgentEnvironment {
   void dismiss(Use use);
   void drop_unused_lock(const Peer& peer);
   Task<std::string> list_holdings();
+  Task<std::string> list_totals();
   Task<> answer(Peer& peer, std::string topic);
   Peer* peer_of(Use use);
 
@@ -86,6 +88,7 @@ class Daemon : private AgentEnvironment {
   control::ServiceLinks services_;
   std::list<Peer> peers_;  // before the agent, which forgets dead workers as it starts
   Agent agent_;
+  Activity activity_{agent_.state()};
   Answerer answerer_;
   control::NoticeSender notices_;
   bool restore_failed_ = false;

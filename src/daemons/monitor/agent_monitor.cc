@@ -3,6 +3,7 @@
 
 #include "client/agent_link/query.h"
 #include "daemons/agent/daemon.h"
+#include "daemons/monitor/host_totals.h"
 #include "daemons/monitor/metrics.h"
 #include "daemons/monitor/mirror.h"
 #include "daemons/monitor/monitor.h"
@@ -47,6 +48,7 @@ void add_answer(Metrics& metrics, const Labels& worker, const Json& answer) {
                     worker + Labels::value_type{"reason", reason}, count);
   }
   for (const auto& [name, count] : counts) {
+    if (name.starts_with(kCacheCountPrefix)) continue;
     metrics.counter({"worker_events_total", "The worker's own counts, such as cache_hits."},
                     worker + Labels::value_type{"event", name}, count);
   }
@@ -65,6 +67,22 @@ void add_worker(Metrics& metrics, const Labels& host, const Json& worker) {
   }
   metrics.gauge({"worker_up", "Whether the worker answered this scrape within 2 s."},
                 labels + Labels::value_type{"version", worker.at("version")}, answered);
+}
+
+void add_namespace(Metrics& metrics, const Labels& labels, const std::map<std::string, uint64_t>& counts) {
+  for (CacheEvent event{}; raw(event) < kCacheEvents.size(); event = event + 1) {
+    const std::string name(kCacheEvents[raw(event)]);
+    const auto add = [&](const Metric& metric, const char* label) {
+      metrics.counter(metric, labels + Labels::value_type{label, name}, counts.at(name));
+    };
+    if (event <= CacheEvent::kMiss) {
+      add({"cache_lookups_total", "Keys that the cache was asked for."}, "result");
+    } else if (event <= CacheEvent::kFailed) {
+      add({"cache_sets_total", "Values that the cache was given."}, "result");
+    } else {
+      add({"cache_evictions_total", "Values that went, though nobody deleted or replaced them."}, "cause");
+    }
+  }
 }
 
 std::string obstacle(const AgentView& view) {
@@ -95,13 +113,20 @@ class AgentMonitor {
     const Json answers = co_await asking;
     Metrics metrics("agent");
     const Labels host(1, {"host", host_.name});
+    HostTotals totals = HostTotals::in(answers);
     const std::vector<Status> standings = view_.get().standings;
     for (size_t device = 0; device < standings.size(); ++device) {
       if (standings[device] == Status::kRemoved) continue;
       metrics.gauge({"agent_attached", "Whether the host is attached to the device, and hears from it."},
                     host + Labels::value_type{"device", std::to_string(device)},
                     standings[device] == Status::kOk);
+      metrics.counter(
+          {"agent_busy_refusals_total", "Reads and writes that the host's workers refused as busy."},
+          host + Labels::value_type{"device", std::to_string(device)}, totals.busy[device]);
     }
+    // Kubernetes has a label `namespace` of its own.
+    for (const auto& [name, counts] : totals.cache)
+      add_namespace(metrics, host + Labels::value_type{"cache_namespace", name}, counts);
     metrics.gauge({"agent_workers", "Workers that have joined."}, host, answers.at("workers").size());
     for (const Json& worker : answers.at("workers")) add_worker(metrics, host, worker);
     co_return metrics.page();

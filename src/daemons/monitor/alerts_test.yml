@@ -47,3 +47,26 @@ tests:
           - {labels: '{alertname="TenureReclaimSlow"}', value: 1}
           - {labels: '{alertname="TenureAccessesRejected"}', value: 1}
           - {labels: '{alertname="TenureDeviceUnreachable"}', value: 1}
+
+  - name: one namespace stops hitting and one device stays busy, beside some that are steady, idle or briefly in trouble
+    interval: 1m
+    input_series:
+      - {series: 'tenure_cache_lookups_total{cache_namespace="falls", result="remote_hit"}', values: 0+600x40 24000x20}
+      - {series: 'tenure_cache_lookups_total{cache_namespace="falls", result="miss"}', values: 0+600x60}
+      - {series: 'tenure_cache_lookups_total{cache_namespace="low", result="local_hit"}', values: 0+60x60}
+      - {series: 'tenure_cache_lookups_total{cache_namespace="low", result="miss"}', values: 0+600x60}
+      - {series: 'tenure_cache_lookups_total{cache_namespace="idle", result="local_hit"}', values: 0+600x40 24000x20}
+      - {series: 'tenure_cache_lookups_total{cache_namespace="idle", result="miss"}', values: 0+1x60}
+      - {series: 'tenure_cache_sets_total{cache_namespace="falls", result="failed"}', values: 0x40 0+60x20}
+      - {series: 'tenure_cache_sets_total{cache_namespace="falls", result="stored"}', values: 0+60x60}
+      - {series: 'tenure_cache_sets_total{cache_namespace="low", result="failed"}', values: 0+1x60}
+      - {series: 'tenure_cache_sets_total{cache_namespace="low", result="stored"}', values: 0+60x60}
+      - {series: 'tenure_agent_busy_refusals_total{device="0"}', values: 0+5x60}
+      - {series: 'tenure_agent_busy_refusals_total{device="1"}', values: 0x57 900x3}
+    promql_expr_test:
+      - expr: count by (alertname, cache_namespace, device) (ALERTS{alertstate="firing"})
+        eval_time: 59m
+        exp_samples:
+          - {labels: '{alertname="TenureCacheHitRateFell", cache_namespace="falls"}', value: 1}
+          - {labels: '{alertname="TenureCacheSetsFail", cache_namespace="falls"}', value: 1}
+          - {labels: '{alertname="TenureDeviceBusy", device="0"}', value: 1}

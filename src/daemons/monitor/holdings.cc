@@ -49,19 +49,22 @@ bool WorkerHoldings::holds(PoolBlock block) const {
   return after != runs.begin() && block - std::prev(after)->first < std::prev(after)->count;
 }
 
-Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head) {
+Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
+                            AgentTopic topic) {
   Runtime& runtime = services.runtime();
-  HostHoldings unanswered{.failure = "it is attached to no device that answers"};
+  AgentAnswer unanswered{.failure = "it is attached to no device that answers"};
   for (const DeviceIndex device : devices) {
-    ServiceRequest question{.id = runtime.random(), .head = head, .call = ServiceCall::kAsk};
-    std::string answer;
+    ServiceRequest question{
+        .id = question_id(topic, runtime.random()), .head = head, .call = ServiceCall::kAsk};
+    AgentAnswer whole;
+    std::string& answer = whole.text;
     const Instant deadline = runtime.now() + kAnswerLimit;
     for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
       question.offset = answer.size();
       const Reply reply = co_await services.call(device, question);
       if (reply.ok() && reply.payload.size() > sizeof(uint64_t)) {
         answer += text_of(ByteView(reply.payload).subspan(sizeof(uint64_t)));
-        if (answer.size() >= read_as<uint64_t>(reply.payload)) co_return parse_holdings(answer);
+        if (answer.size() >= read_as<uint64_t>(reply.payload)) co_return whole;
       } else if (reply.status != Status::kNotReady) {
         unanswered.failure = control::explain_failed_call(reply);
         break;
@@ -73,6 +76,14 @@ Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceI
       }
     }
   }
+  co_return unanswered;
+}
+
+Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head) {
+  Task<AgentAnswer> asking = ask_agent(services, std::move(devices), head, AgentTopic::kHoldings);
+  const AgentAnswer answer = co_await asking;
+  if (answer.failure.empty()) co_return parse_holdings(answer.text);
+  HostHoldings unanswered{.failure = answer.failure};
   co_return unanswered;
 }
 

@@ -27,7 +27,14 @@ struct HostHoldings {
 
 HostHoldings parse_holdings(const std::string& answer);
 
+struct AgentAnswer {
+  std::string failure;  // as above
+  std::string text;
+};
+
 // Asks the host's agent by way of one of `devices`, and waits for an answer that is newer than the call.
+Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
+                            AgentTopic topic);
 Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head);
 
 }  // namespace tenure::monitor

@@ -32,7 +32,8 @@ class ManagerSite {
   }
 
   Task<Page> page_data() {
-    const Picture picture = co_await look();
+    Picture picture = co_await look();
+    picture.totals = totals_.latest(client_.view(), picture.status);
     co_return to_page_data(picture);
   }
 
@@ -64,6 +65,7 @@ class ManagerSite {
   const Mirror<History>& history_;
   control::PoolClient client_;
   PoolMapper mapper_;
+  TotalsPoll totals_;
   std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer
   PeriodicLeakCheck leak_check_;
 };

@@ -52,6 +52,21 @@ void add_host(Metrics& metrics, const control::HostSummary& host, const Findings
                 total(findings->unasked));
 }
 
+// Most hosts of a large pool use few of its devices, so only the first has series of zeros.
+void add_traffic(Metrics& metrics, const control::HostSummary& host, const control::Summary& status) {
+  for (size_t device = 0; device < status.devices.size(); ++device) {
+    const TrafficByHead& traffic = status.devices[device].traffic;
+    const auto bytes = traffic.find(host.head);
+    if (bytes == traffic.end() && (device > 0 || status.devices[device].version.empty())) continue;
+    for (size_t flow = 0; flow < kFlowNames.size(); ++flow) {
+      metrics.counter(
+          {"data_bytes_total", "Bytes of blocks that the device has loaded or stored for the host."},
+          {{"host", host.label()}, {"device", std::to_string(device)}, {"op", kFlowNames[flow]}},
+          bytes == traffic.end() ? 0 : bytes->second[flow]);
+    }
+  }
+}
+
 void add_daemons(Metrics& metrics, const control::Summary& status) {
   for (size_t index = 0; index < status.devices.size(); ++index) {
     const std::optional<Duration> age = status.devices[index].since_memory_lost;
@@ -113,13 +128,41 @@ Json map_of(const PoolMap& survey) {
           {"free_by_size", survey.free_by_size}};
 }
 
+// Each device's and each agent's counts that are not zero, as [what, head, device or namespace, count].
+Json meters_of(const Picture& picture) {
+  Json meters = Json::object();
+  for (size_t device = 0; device < picture.status.devices.size(); ++device) {
+    if (picture.status.devices[device].version.empty()) continue;
+    Json counts = Json::array();
+    for (const auto& [head, bytes] : picture.status.devices[device].traffic) {
+      for (size_t flow = 0; flow < bytes.size(); ++flow)
+        counts.push_back({kFlowNames[flow], head, device, bytes[flow]});
+    }
+    meters["device " + std::to_string(device)] = {{"at", seconds(picture.now)},
+                                                  {"counts", std::move(counts)}};
+  }
+  for (const auto& [head, totals] : picture.totals) {
+    Json counts = Json::array();
+    for (const auto& [device, count] : totals.busy) counts.push_back({"busy", head, device, count});
+    for (const auto& [name, events] : totals.cache) {
+      for (const auto& [event, count] : events) {
+        if (count > 0) counts.push_back({event, head, name, count});
+      }
+    }
+    meters["host " + std::to_string(raw(head))] = {{"at", seconds(totals.at)}, {"counts", std::move(counts)}};
+  }
+  return meters;
+}
+
 }  // namespace
 
 Page to_metrics(const Picture& picture) {
   Metrics metrics("manager");
   add_pool(metrics, picture.status.pool);
-  for (const control::HostSummary& host : picture.status.hosts)
+  for (const control::HostSummary& host : picture.status.hosts) {
     add_host(metrics, host, picture.findings.get());
+    add_traffic(metrics, host, picture.status);
+  }
   add_daemons(metrics, picture.status);
   add_history(metrics, picture.history);
   if (picture.survey) {
@@ -162,6 +205,7 @@ Page to_page_data(const Picture& picture) {
                      {"status", picture.status},
                      {"map", picture.survey ? map_of(*picture.survey) : Json()},
                      {"problems", control::find_problems(picture.status)},
+                     {"meters", meters_of(picture)},
                      {"losses", std::move(losses)},
                      {"fences", std::move(fences)},
                      {"rejections", std::move(rejections)}};

@@ -4,6 +4,7 @@
 #include "control/pool/summary.h"
 #include "daemons/monitor/check.h"
 #include "daemons/monitor/history.h"
+#include "daemons/monitor/host_totals.h"
 #include "daemons/monitor/survey.h"
 
 namespace tenure::monitor {
@@ -11,6 +12,7 @@ namespace tenure::monitor {
 struct Picture {
   control::Summary status;
   History history;
+  std::map<Head, HostTotals> totals;
   std::shared_ptr<const PoolMap> survey;     // may be null
   std::shared_ptr<const Findings> findings;  // likewise
   DeviceTime now;                            // on the wall clock, when the reading began

@@ -112,6 +112,7 @@ std::string Service::report(DeviceTime now) {
                        {"memory_lost_at_ns", lost_at ? Json(lost_at->time_since_epoch().count()) : Json()},
                        {"roots", options_.roots},
                        {"narrow", options_.narrow()},
+                       {"traffic", options_.traffic()},
                        {"on_root_key", on_root_key_},
                        {"on_next_key", on_next_key_},
                        {"notices", std::move(notices)}};

@@ -24,6 +24,7 @@ class Service {
     std::function<std::vector<std::pair<Role, Head>>()> narrow = [] {
       return std::vector<std::pair<Role, Head>>();
     };
+    std::function<TrafficByHead()> traffic = [] { return TrafficByHead(); };
   };
 
   Service(ServerOptions options, DeviceTime now);

@@ -162,16 +162,19 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
     for (const auto& [at, location] : batch.here) own.push_back(&items[at]);
     load_values(host, batch.view, options_, batch.names, own);
   };
+  std::vector<const CacheGet*> fetched;
   const auto load_others = [&](Batch& batch) {
     for (size_t at = 0; const Sought& key : batch.ask_holders(Errand::kGet, items)) {
       CacheGet& item = items[batch.elsewhere[at++]];
       item.loaded = key.finding == Finding::kEnclosed;
+      fetched.push_back(&item);
       if (key.finding >= Finding::kThere) item.size = key.size;
     }
   };
   take_back(items.subspan(in_batches(host, keys_of(items), Hinted::kThoseNotHere, load_others, load_own)));
   const uint64_t hits = std::ranges::count(items, true, &CacheGet::loaded);
-  host.count_gets(host.view().index.get(), hits, items.size() - hits);
+  host.count_gets(options_, host.view().index.get(), hits, items.size() - hits,
+                  std::ranges::count(fetched, true, &CacheGet::loaded));
 }
 
 std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {

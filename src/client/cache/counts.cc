@@ -1,0 +1,58 @@
+#include "client/cache/counts.h"
+
+#include <fmt/core.h>
+
+namespace tenure::cache {
+namespace {
+
+constexpr size_t kMostLabelBytes = 200;
+
+std::string name_for(CacheEvent event, const auto& id, std::string_view label) {
+  return fmt::format("{}{}:{}:{}", kCacheCountPrefix, kCacheEvents[raw(event)], id,
+                     label.substr(0, kMostLabelBytes));
+}
+
+}  // namespace
+
+void UserCounts::add(const CacheOptions& options, CacheEvent event, uint64_t count) {
+  if (count == 0) return;
+  const MutexLock lock(mutex_);
+  const bool has_place = spaces_.size() < kMostCountedNamespaces || spaces_.contains(options.name_space);
+  Space& space = has_place ? spaces_[options.name_space] : spaces_[std::string(kOtherNamespaces)];
+  space.counts[raw(event)] += count;
+}
+
+void UserCounts::report(Worker& worker, const Index* index) {
+  std::vector<std::pair<std::string, uint64_t>> news;
+  {
+    const MutexLock lock(mutex_);
+    for (auto& [name, space] : spaces_) {
+      const std::string_view label = name.empty() ? kDefaultNamespace : name;
+      if (index != nullptr && std::exchange(space.named_in, index->header().id) != index->header().id) {
+        for (const NamespaceId id : {index->id_of(name), shared_id_of(name)})
+          news.emplace_back(name_for(CacheEvent::kMiss, raw(id), label), 0);
+      }
+      for (CacheEvent event{}; raw(event) < space.counts.size(); event = event + 1) {
+        const uint64_t count = std::exchange(space.counts[raw(event)], 0);
+        if (count == 0) continue;
+        news.emplace_back(name_for(event, "", label), count);
+        if (event <= CacheEvent::kMiss)
+          news.emplace_back(event == CacheEvent::kMiss ? "cache_misses" : "cache_hits", count);
+      }
+    }
+  }
+  for (const auto& [name, count] : news) worker.count(name, count);
+}
+
+void EvictionCounts::add(NamespaceId space, CacheEvent cause) {
+  const bool has_place = counts_.size() < 8 * kMostCountedNamespaces || counts_.contains({space, cause});
+  ++counts_[{has_place ? space : NamespaceId{}, cause}];
+}
+
+void EvictionCounts::report(Worker& worker) {
+  for (auto& [of, count] : counts_) {
+    if (count > 0) worker.count(name_for(of.second, raw(of.first), ""), std::exchange(count, 0));
+  }
+}
+
+}  // namespace tenure::cache

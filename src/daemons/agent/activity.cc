@@ -1,0 +1,89 @@
+#include "daemons/agent/activity.h"
+
+#include <absl/strings/str_split.h>
+
+namespace tenure::agent {
+namespace {
+
+struct CacheCount {
+  size_t event = 0;
+  std::string id;
+  std::string name;
+  uint64_t rise = 0;
+};
+
+std::optional<CacheCount> parse_name(const std::string& text) {
+  if (!text.starts_with(kCacheCountPrefix)) return std::nullopt;
+  const std::vector<std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 3));
+  const size_t event = std::ranges::find(kCacheEvents, fields[1]) - kCacheEvents.begin();
+  if (fields.size() < 4 || event == kCacheEvents.size()) return std::nullopt;
+  return CacheCount{event, fields[2], fields[3]};
+}
+
+}  // namespace
+
+Activity::Activity(const State& state) {
+  for (const auto& [slot, member] : state.members) seen_[member.use].inherited = true;
+  space_named(std::string(kDefaultNamespace));
+}
+
+// Answers to overlapping questions may come here out of order.
+uint64_t Activity::Seen::rise(const std::string& name, uint64_t count) {
+  uint64_t& last = counts[name];
+  const uint64_t more = count - std::min(count, last);
+  last += more;
+  return inherited ? 0 : more;
+}
+
+void Activity::add(const std::map<Use, const Json*>& answers, const State& state) {
+  ++round_;
+  std::map<Use, Seen> before = std::exchange(seen_, {});
+  std::vector<CacheCount> counts;
+  for (const auto& [slot, member] : state.members) {
+    Seen& seen = seen_[member.use] = std::move(before[member.use]);
+    if (!answers.contains(member.use)) continue;
+    const Json& answer = *answers.at(member.use);
+    try {
+      const std::vector<uint64_t> busy = answer.value("busy_by_device", std::vector<uint64_t>());
+      for (const auto& [name, count] : answer.at("counts").get<std::map<std::string, uint64_t>>()) {
+        if (std::optional<CacheCount> parsed = parse_name(name))
+          counts.emplace_back(std::move(*parsed)).rise = seen.rise(name, count);
+      }
+      for (size_t device = 0; device < std::min<size_t>(busy.size(), kMaxDevices); ++device) {
+        if (busy[device] > 0) busy_[device] += seen.rise(std::to_string(device), busy[device]);
+      }
+      seen.inherited = false;
+    } catch (const Json::exception&) {  // `tenure_worker_up` shows it
+    }
+  }
+  for (const CacheCount& count : counts) {
+    if (!count.id.empty() && !count.name.empty()) names_[count.id] = count.name;
+  }
+  for (CacheCount& count : counts) {
+    if (count.name.empty()) count.name = names_.contains(count.id) ? names_.at(count.id) : kOtherNamespaces;
+    // The keeper's counts outlive their namespace, and must not keep its place.
+    if (count.rise > 0 || count.event <= raw(CacheEvent::kFailed))
+      space_named(count.name).counts[count.event] += count.rise;
+  }
+  if (spaces_.size() >= kMostCountedNamespaces)
+    std::erase_if(spaces_, [this](const auto& space) { return space.second.round != round_; });
+  std::erase_if(names_, [this](const auto& name) { return !spaces_.contains(name.second); });
+}
+
+Activity::Space& Activity::space_named(const std::string& name) {
+  const bool has_place = spaces_.size() < kMostCountedNamespaces || spaces_.contains(name);
+  Space& space = spaces_[has_place ? name : std::string(kOtherNamespaces)];
+  space.round = round_;
+  return space;
+}
+
+Json Activity::totals() const {
+  Json cache = Json::object();
+  for (const auto& [name, space] : spaces_) {
+    for (size_t event = 0; event < kCacheEvents.size(); ++event)
+      cache[name][std::string(kCacheEvents[event])] = space.counts[event];
+  }
+  return {{"cache", std::move(cache)}, {"busy", busy_}};
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,43 @@
+// A host's totals of its workers' counts: the cache's by namespace, and refusals as busy by device. They do
+// not fall when a worker leaves.
+#pragma once
+
+#include <map>
+
+#include "client/agent_link/messages.h"
+#include "core/protocol/cache_counts.h"
+#include "daemons/agent/state.h"
+
+namespace tenure::agent {
+
+class Activity {
+ public:
+  // What the members of `state` have done until their first answers is left out: an earlier agent counted it.
+  explicit Activity(const State& state);
+
+  // Takes the members' answers on the topic "metrics". One that makes no sense counts for nothing.
+  void add(const std::map<Use, const Json*>& answers, const State& state);
+  Json totals() const;
+
+ private:
+  struct Seen {
+    bool inherited = false;
+    std::map<std::string, uint64_t> counts;
+
+    uint64_t rise(const std::string& name, uint64_t count);
+  };
+  struct Space {
+    std::array<uint64_t, kCacheEvents.size()> counts{};
+    uint64_t round = 0;  // the last in which a worker named it
+  };
+
+  Space& space_named(const std::string& name);
+
+  std::map<Use, Seen> seen_;
+  std::map<std::string, std::string> names_;  // by id
+  std::map<std::string, Space> spaces_;
+  std::map<size_t, uint64_t> busy_;
+  uint64_t round_ = 0;
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,68 @@
+#include "daemons/agent/activity.h"
+
+#include <gtest/gtest.h>
+
+namespace tenure::agent {
+namespace {
+
+State with_members(size_t first, size_t count) {
+  State state;
+  for (size_t at = 0; at < count; ++at) state.members[Slot{} + at].use = Use{first + at};
+  return state;
+}
+
+// Of the workers from `first` on, which are then all that the host has.
+Json totals_after(Activity& activity, size_t first, const std::vector<std::string>& texts) {
+  std::vector<Json> parsed(texts.size());
+  std::map<Use, const Json*> answers;
+  for (size_t at = 0; at < texts.size(); ++at)
+    answers[Use{first + at}] = &(parsed[at] = Json::parse(texts[at]));
+  activity.add(answers, with_members(first, texts.size()));
+  return activity.totals();
+}
+
+std::string misses(int count, const std::string& name = "a:b") {
+  return dump({{"counts", {{"cache:miss::" + name, count}}}, {"busy_by_device", {0, count}}});
+}
+
+TEST(Activity, CountsEachEventOnceAndOutlivesItsWorker) {
+  Activity activity({});
+  for (const int count : {3, 5, 4, 5}) totals_after(activity, 1, {misses(count)});
+  const Json totals = totals_after(activity, 2, {misses(2)});
+  EXPECT_EQ(totals["cache"]["a:b"]["miss"], 7);
+  EXPECT_EQ(totals["busy"], Json::parse("[[1, 7]]"));
+}
+
+TEST(Activity, LeavesOutWhatAnEarlierAgentCounted) {
+  Activity activity(with_members(1, 1));
+  totals_after(activity, 1, {misses(100)});
+  EXPECT_EQ(totals_after(activity, 1, {misses(101)})["cache"]["a:b"]["miss"], 1);
+}
+
+TEST(Activity, NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft) {
+  Activity activity({});
+  totals_after(activity, 1, {R"({"counts": {"cache:full:7:": 1}})", R"({"counts": {"cache:miss:7:a": 0}})"});
+  const Json totals = totals_after(activity, 1, {R"({"counts": {"cache:full:7:": 3, "cache:lost:8:": 1}})"});
+  EXPECT_EQ(totals["cache"]["a"]["full"], 3);
+  EXPECT_EQ(totals["cache"]["(other)"]["lost"], 1);
+}
+
+TEST(Activity, GivesThePlacesOfEndedNamespacesToNewOnes) {
+  Activity activity({});
+  for (size_t use = 1; use < 300; ++use)
+    ASSERT_LE(totals_after(activity, use, {misses(1, std::to_string(use))})["cache"].size(),
+              kMostCountedNamespaces + 1);
+  EXPECT_EQ(activity.totals()["cache"]["299"]["miss"], 1);
+}
+
+TEST(Activity, IgnoresNonsense) {
+  Activity activity({});
+  const Json before = activity.totals();
+  EXPECT_EQ(before, totals_after(
+                        activity, 1,
+                        {"null", "[]", R"({"counts": {"cache:": 1, "cache:miss": 1, "cache:x::a": 1}})",
+                         R"({"counts": {"cache:miss::a": "1"}})", R"({"counts": {}, "busy_by_device": 1})"}));
+}
+
+}  // namespace
+}  // namespace tenure::agent
