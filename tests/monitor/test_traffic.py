@@ -36,6 +36,20 @@ def test_bytes_are_counted_by_host_and_device_and_outlive_their_worker(configure
         expect(manager, size, "data_bytes", op=op)
 
 
+def test_refusals_as_busy_are_counted_by_host_and_device(configure):
+    cluster = configure().start()
+    agent = wait_ready(address(cluster, "host"))
+    with cluster.connect(0) as worker, worker.claim() as claim:
+
+        def refusals():
+            too_much = [(claim, 0, bytes(BLOCK))] * 4000
+            return sum(getattr(e, "reason", "") == "busy" for e in worker.write_many(too_much, timeout=0.1))
+
+        refused = wait_until(refusals)
+        expect(agent, refused, "agent_busy_refusals", host="host-0", device=0)
+    expect(agent, refused, "agent_busy_refusals")
+
+
 def test_lookups_sets_and_evictions_are_counted_by_namespace(configure):
     cluster = start_members(configure, hosts=2)
     agents = [wait_ready(host["http"]) for host in cluster.config["host"]]
