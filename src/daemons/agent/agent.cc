@@ -7,7 +7,6 @@
 namespace tenure::agent {
 namespace {
 
-constexpr Duration kWorkerPoll = 100ms;
 constexpr Duration kStopPoll = 5ms;
 constexpr Duration kRollCall = 1s;  // a worker that is silent for this long is taken to be paused
 constexpr Duration kQuickStop = 1s;
@@ -183,6 +182,8 @@ void Agent::check_workers() {
   if (died != 0) members_changed();
 }
 
+Duration Agent::until_tick(Duration period) const { return context_->until_tick(period); }
+
 void Agent::members_changed() {
   for (const auto& device : devices_) {
     if (device->keeper() != nullptr) device->keeper()->slots().members_changed();
@@ -195,7 +196,7 @@ Task<> Agent::watch_workers() {
     for (size_t index = 0; index < devices_.size(); ++index) {
       if (context_->removed[index]) follow(index, devices_[index]->site());
     }
-    co_await sleep(context_->runtime, kWorkerPoll);
+    co_await sleep(context_->runtime, until_tick(kBeatInterval));
   }
 }
 

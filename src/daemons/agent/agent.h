@@ -80,6 +80,7 @@ class Agent {
   // By device: kOk if it is attached and its beats are answered, and otherwise why not.
   std::vector<Status> standings() const;
   std::vector<Foothold> footholds() const;
+  Duration until_tick(Duration period) const;  // so that a chore shares the beats' wake-up
   // Each device where it answers, which may not be where the latest list has it.
   std::vector<control::Site> sites() const;
   // The first device in use that the latest list lacks, or has where it does not answer.

@@ -8,11 +8,11 @@
 #include "control/pool/config_watch.h"
 #include "core/config/keeper_file.h"
 #include "core/net/off_loop.h"
-#include "core/runtime/every.h"
 
 namespace tenure::agent {
 namespace {
 
+constexpr Duration kGathering = 1ms;
 constexpr mode_t kSocketMode = 0660;
 constexpr Duration kAnswerLimit = 2s;
 constexpr Duration kLongStop = 2s;
@@ -82,15 +82,29 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
       notices_(
           services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); },
           config.hosts.size()),
-      tending_(every(loop, kBeatInterval,
-                     [this] {
-                       pacemaker_.pulse(agent_.footholds());
-                       services_.extend(agent_.sites());  // or a wrong address would swallow the notice of it
-                       restore_files();
-                     })),
-      watching_cache_(every(loop, CacheWatch::kInterval, [this] { cache_.look(uses_cache()); })),
+      tending_(tend().in_background()),
+      watching_cache_(watch_cache().in_background()),
       ringing_(pass_on_rings().in_background()) {
   listen();
+}
+
+// It follows the beats, so their replies gather meanwhile and need no wake-up each.
+Task<> Daemon::tend() {
+  for (;;) {
+    co_await sleep(loop_, agent_.until_tick(kBeatInterval));
+    co_await sleep(loop_, 0s);
+    pacemaker_.pulse(agent_.footholds());
+    services_.extend(agent_.sites());  // or a wrong address would swallow the notice of it
+    restore_files();
+    if (services_.size() > 2) std::this_thread::sleep_for(kGathering);
+  }
+}
+
+Task<> Daemon::watch_cache() {
+  for (;;) {
+    co_await sleep(loop_, agent_.until_tick(CacheWatch::kInterval));
+    cache_.look(uses_cache());
+  }
 }
 
 void Daemon::extend(const cluster::Config& config) {
@@ -226,6 +240,8 @@ void Daemon::receive(std::list<Peer>::iterator peer) {
   if (message->text.empty()) {
     drop(peer);
     agent_.check_workers();
+    // A process that ends may close its socket before its lock.
+    check_again_ = loop_.after(20ms, [this] { agent_.check_workers(); });
   } else if (is_enclosed(*message)) {
     peer->reading = read_aside(peer, std::move(*message)).in_background();
   } else {

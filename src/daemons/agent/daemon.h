@@ -53,6 +53,8 @@ class Daemon : private AgentEnvironment {
   void ring(DeviceIndex device) override;
   void report(const std::string& event) override;
 
+  Task<> tend();
+  Task<> watch_cache();
   Task<> pass_on_rings();
   void restore_files();
   bool uses_cache() const;
@@ -81,6 +83,7 @@ class Daemon : private AgentEnvironment {
   Fd listener_;
   std::unique_ptr<net::Loop::Watch> listening_;
   Runtime::Timer listen_again_;
+  Runtime::Timer check_again_;
   std::string save_error_;  // the latest
   uint64_t questions_asked_ = 0;
   std::bitset<kMaxDevices> rung_;  // since the workers were last told

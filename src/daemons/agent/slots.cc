@@ -60,7 +60,7 @@ Task<> Slots::reconcile_for_ever() {
   for (;;) {
     const Status status = co_await reconcile();
     if (std::exchange(obstacle_, status) != status) context_.grants_due.notify();
-    const Duration idle = resting_ ? kIdleAtRest : kIdle;
+    const Duration idle = resting_ ? kIdleAtRest : context_.until_tick(kIdle);
     co_await due_.wait(status == Status::kOk ? idle : status == Status::kBroken ? kRetry : 5 * kRetry);
   }
 }
