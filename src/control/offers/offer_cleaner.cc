@@ -26,11 +26,12 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
   if (only) co_await tend(*only, false);  // the last incarnation's records may fill the inbox
   control::HeadsMirror mirror;
   for (uint64_t round = 1;; ++round) {
-    co_await sleep(channel_.runtime(), std::exchange(until_next_, round_time));
+    co_await sleep(channel_.runtime(),
+                   std::min(std::exchange(until_next_, round_time), shorten_(round_time)));
     const Head first = only.value_or(Head{});
     std::vector<HeadRecord> records;
     if (only) {
-      const Reply own = co_await channel_.load(layout_.heads.at(raw(first)), sizeof(HeadRecord));
+      const Reply own = co_await looks_().load(layout_.heads.at(raw(first)), sizeof(HeadRecord));
       records = read_all<HeadRecord>(own.payload);
     } else {
       control::Heads heads = co_await mirror.read(channel_, layout_);

@@ -15,6 +15,11 @@ class OfferCleaner {
 
   // Never ends. With no head, it tends them all.
   Task<> run(std::optional<Head> only);
+  // Rounds for one head then begin on the channel that `looks` gives, and as much sooner as `shorten` says.
+  void look_with(std::function<Channel&()> looks, std::function<Duration(Duration)> shorten) {
+    looks_ = std::move(looks);
+    shorten_ = std::move(shorten);
+  }
 
  private:
   Task<> tend(Head head, bool thoroughly);
@@ -32,6 +37,8 @@ class OfferCleaner {
 
   Channel& channel_;
   const Layout layout_;
+  std::function<Channel&()> looks_ = [this]() -> Channel& { return channel_; };
+  std::function<Duration(Duration)> shorten_ = std::identity();
   std::map<uint64_t, Sighting> unfinished_;  // by Offer::index
   std::set<Head> watched_;                   // in the next round too, though nothing may be on offer to them
   std::set<Head> may_have_orphans_;

@@ -48,7 +48,8 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
     rung_.notify();
     context_.environment.ring(identity().device_index);
   });
-  sweeping_ = sweep_up(context, layout_, bulk_, record).in_background();
+  offers_.look_with(looks_, [this](Duration round) { return context_.until_tick(round); });
+  sweeping_ = sweep_up(context, layout_, bulk_, looks_, record).in_background();
   set_rest(0s, false);
   if (resumed) watching_grace_ = look_for_late_grace().in_background();
 }
@@ -59,7 +60,8 @@ void IncarnationKeeper::set_rest(Duration rest, bool is_tended) {
   const auto keep = [](Task<>& duty, bool is_due, auto begin) {
     if (is_due != duty.running()) duty = is_due ? begin().in_background() : Task<>();
   };
-  keep(sweeping_, rest == 0s || !is_tended, [this] { return sweep_up(context_, layout_, bulk_, {}); });
+  keep(sweeping_, rest == 0s || !is_tended,
+       [this] { return sweep_up(context_, layout_, bulk_, looks_, {}); });
   keep(cleaning_, rest == 0s, [this] { return offers_.run(context_.options.head); });
   keep(reading_header_, rest == 0s, [this] { return read_header(); });
 }
@@ -97,6 +99,7 @@ Task<Reply> IncarnationKeeper::beat() {
     look_for_rest();
     Reply reply = co_await stored;
     meanwhile = {};
+    beats_arrive_ = reply.ok();
     if (reply.payload.size() == sizeof(ProgressMark)) {
       ProgressMark& mark = context_.marks.at(raw(identity().device_index));
       mark = read_as<ProgressMark>(reply.payload);
@@ -152,7 +155,7 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 // No manager watches a device that has been removed, so neither a ban nor a fence would reach it.
 Task<> IncarnationKeeper::read_header() {
   for (;;) {
-    const Reply reply = co_await bulk_.load(layout_.header.start, sizeof(ControlFront));
+    const Reply reply = co_await looks_().load(layout_.header.start, sizeof(ControlFront));
     if (reply.ok()) {
       const auto [header, backing, capacity, later_devices] = read_as<ControlFront>(reply.payload);
       managers_allow_rest_ = allows_rest(Roll::of(header));

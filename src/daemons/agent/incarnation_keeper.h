@@ -55,9 +55,12 @@ class IncarnationKeeper {
   std::optional<BlockCount> unbacked_;
   std::optional<Reply> last_word_;
   Signal rung_;    // a fence rings too, and the next beat finds it
-  Channel beats_;  // nothing else, so that nothing delays them
+  Channel beats_;  // and only small loads, so that nothing delays them
   Channel commands_;
   Channel bulk_;
+  bool beats_arrive_ = false;
+  // Looks fall due with a beat, and leave in its packet. On a path in trouble they need more patience.
+  const std::function<Channel&()> looks_ = [this]() -> Channel& { return beats_arrive_ ? beats_ : bulk_; };
   Slots slots_;
   offers::OfferCleaner offers_;
   Duration grace_length_{};  // 0 until the agent stops

@@ -86,7 +86,8 @@ Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk
 
 }  // namespace
 
-Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, HeadRecord attached) {
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk,
+                std::function<Channel&()> looks, HeadRecord attached) {
   const bool succeeds = control::needs_sweep(attached);
   Runtime& runtime = context.runtime;
   const Head own = context.options.head;
@@ -98,7 +99,7 @@ Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk
     co_await sleep(runtime, pause);
     // In a small cluster the head records are cheap to read, so an agent in a hurry skips this check.
     bool tended = false;
-    if (pause != kLook || context.is_large()) tended = co_await is_tended(bulk, layout);
+    if (pause != kLook || context.is_large()) tended = co_await is_tended(looks(), layout);
     if (!tended) tended = !co_await takes_turn(context.is_large(), bulk, layout);
     if (tended) {
       pause = quick_looks > 0 && --quick_looks > 0

@@ -6,7 +6,9 @@
 
 namespace tenure::agent {
 
-// Runs for ever. `attached` is the head's record as this incarnation began.
-Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, HeadRecord attached);
+// Runs for ever. `attached` is the head's record as this incarnation began. `looks` gives the channel for a
+// small load.
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk,
+                std::function<Channel&()> looks, HeadRecord attached);
 
 }  // namespace tenure::agent
