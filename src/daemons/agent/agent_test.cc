@@ -97,6 +97,21 @@ TEST_F(AgentTest, ACrashAtAnyStepCostsNoIncarnation) {
   }
 }
 
+TEST_F(AgentTest, AnIdleAgentLooksAroundWhenItBeats) {
+  using control::ManagersBoard;
+  rig.manager.store(ManagersBoard::at(rig.layout, offsetof(ManagersBoard, tended)),
+                    std::bit_cast<uint64_t>(device::kStart + 1h));
+  host.join(1);
+  pool.pass(5s);
+  std::set<Instant> trips;
+  pool.loses_reply = [&] {
+    trips.insert(pool.now());
+    return false;
+  };
+  pool.pass(256 * kBeatInterval);
+  EXPECT_LE(trips.size(), 256 + 16);
+}
+
 struct CountingPool : control::TestPool {
   std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
                              Link::Observer& observer) override {
