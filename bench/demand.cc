@@ -134,4 +134,14 @@ std::vector<PoolBlock> fixed_parts(const Workload& workload) {
   return starts;
 }
 
+uint32_t draw_size(const Kind& kind, Random& random) {
+  constexpr double kNormalP99 = 2.3263;  // standard deviations
+  if (kind.median_blocks == 0) return random.between(kind.min_blocks, kind.max_blocks);
+  const double radius = std::sqrt(2 * random.exponential());
+  const double normal = radius * std::cos(2 * std::numbers::pi * random.unit());
+  const double size =
+      kind.median_blocks * std::pow(kind.p99_blocks / kind.median_blocks, normal / kNormalP99);
+  return std::lround(std::clamp<double>(size, kind.min_blocks, kind.max_blocks));
+}
+
 }  // namespace tenure::bench

@@ -88,4 +88,6 @@ double part_of_pool(const Workload& workload, const Demand& demand, size_t phase
 // Where each worker's blocks begin if it has its largest part throughout, and then where the last one's end.
 std::vector<PoolBlock> fixed_parts(const Workload& workload);
 
+uint32_t draw_size(const Kind& kind, Random& random);
+
 }  // namespace tenure::bench

@@ -1,7 +1,6 @@
 // Bursts of claims and releases that keep each kind near its target.
 #include <deque>
 #include <map>
-#include <numbers>
 #include <numeric>
 #include <set>
 
@@ -16,7 +15,6 @@ constexpr size_t kHotClaims = 4;   // of each worker and kind
 constexpr double kHotShare = 0.8;  // of the reads
 // A read that was sent with less of its time left would fail through no fault of the target's.
 constexpr Duration kLongestReadWait = kGoodWithin / 2;
-constexpr double kNormalP99 = 2.3263;  // standard deviations
 
 class Mix : public Load {
  public:
@@ -286,15 +284,6 @@ class Mix : public Load {
     const Kind& kind = workload_.kinds[index];
     return {due, draw_size(kind, random), static_cast<uint16_t>(index), random.chance(kind.pinned),
             random.chance(kind.touch_share)};
-  }
-
-  static uint32_t draw_size(const Kind& kind, Random& random) {
-    if (kind.median_blocks == 0) return random.between(kind.min_blocks, kind.max_blocks);
-    const double radius = std::sqrt(2 * random.exponential());
-    const double normal = radius * std::cos(2 * std::numbers::pi * random.unit());
-    const double size =
-        kind.median_blocks * std::pow(kind.p99_blocks / kind.median_blocks, normal / kNormalP99);
-    return std::lround(std::clamp<double>(size, kind.min_blocks, kind.max_blocks));
   }
 
   static ClaimId take(std::deque<ClaimId>& claims, Victim victim, Random& random) {

@@ -22,12 +22,13 @@ std::string spread(const Times& times, Duration round_trip) {
 
 void print(const bench::Workload& workload, const PhaseFigures& phase, Duration round_trip) {
   fmt::print(
-      "{}: held {:.2f}% ({:.2f}% on average), {} blocks asked back, {:.2f} requests and {:.2f} packets an "
+      "{}: held {:.2f}% ({:.2f}% on average, {:.2f}% at least), the last host {:.2f} of an even share, {} "
+      "blocks asked back, {:.2f} requests and {:.2f} packets an "
       "operation, {:.2f}% of CASes missed, {} "
       "unanswered\n",
-      phase.name, 100 * phase.held, 100 * phase.held_contested, phase.given,
-      ratio(phase.requests, phase.operations), ratio(phase.packets, phase.operations), 100 * phase.missed,
-      phase.unanswered);
+      phase.name, 100 * phase.held, 100 * phase.held_contested, 100 * phase.least_held, phase.last_host_held,
+      phase.given, ratio(phase.requests, phase.operations), ratio(phase.packets, phase.operations),
+      100 * phase.missed, phase.unanswered);
   for (size_t index = 0; index < phase.kinds.size(); ++index) {
     const KindFigures& kind = phase.kinds[index];
     fmt::print("  {}: {} granted {}", workload.kinds[index].name, kind.grants.size(),
@@ -43,6 +44,7 @@ void print(const bench::Workload& workload, const PhaseFigures& phase, Duration 
 int run(int argc, char** argv) {
   std::string file;
   unsigned microseconds = 0;
+  unsigned lag_ms = 0;
   double most_seconds = 1e9;
   bool replace = false;
   Conditions conditions;
@@ -55,8 +57,16 @@ int run(int argc, char** argv) {
   app.add_option("--slowdown", conditions.slowdown, "How many times longer the last device takes");
   app.add_flag("!--no-manager", conditions.manager, "No shares bind, and claims race for the last blocks");
   app.add_flag("--replace", replace, "Kinds that evict when refused pass evict= to each claim instead");
+  app.add_flag("--reserve", conditions.reserves, "Claims that pass evict= are takes");
+  app.add_option("--shared-packets", conditions.shared_packets_per_second,
+                 "That all workers together can send in a second");
+  app.add_option("--lag", lag_ms, "Milliseconds by which the first device lags, in the phase \"ailing\"");
+  app.add_option("--loss", conditions.ailment.loss, "The part of its packets that are lost then")
+      ->check(CLI::Range(0.0, 0.5));
+  app.add_option("--choke", conditions.ailment.slowdown, "How many times longer it takes for each then");
   CLI11_PARSE(app, argc, argv);
 
+  conditions.ailment.lag = 1ms * lag_ms;
   conditions.round_trip = 1us * microseconds;
   bench::Workload workload = bench::load_workload(file);
   for (bench::Phase& phase : workload.phases) phase.seconds = std::min(phase.seconds, most_seconds);
@@ -64,7 +74,10 @@ int run(int argc, char** argv) {
     if (replace && kind.when_refused == bench::WhenRefused::kEvict)
       kind.when_refused = bench::WhenRefused::kReplace;
   }
-  for (const PhaseFigures& phase : play(workload, conditions)) print(workload, phase, conditions.round_trip);
+  play(workload, conditions, [&](const PhaseFigures& phase) {
+    print(workload, phase, conditions.round_trip);
+    std::ignore = std::fflush(stdout);
+  });
   return 0;
 }
 

@@ -5,7 +5,7 @@ namespace tenure::placement {
 class Network::QueuedLink : public Link {
  public:
   QueuedLink(Network& network, size_t device, const Identity& identity, Observer& observer)
-      : network_(network), device_(device), observer_(observer) {
+      : network_(network), device_(device), is_workers_(identity.role == Role::kWorker), observer_(observer) {
     opening_ = network_.after(2 * network_.round_trip, [this, identity] {
       device::Rig& rig = network_.rigs[device_];
       session_ = rig.admit(identity).session;
@@ -17,7 +17,7 @@ class Network::QueuedLink : public Link {
     if (packets_.empty() || packets_.back().sent != network_.now()) {
       ++network_.packets;
       Packet& packet = packets_.emplace_back(*this);
-      packet.set(network_, in_order(arrives_));
+      packet.set(network_, in_order(arrives_, wait_for_a_core()));
     }
     append(packets_.back().requests.emplace_back(op, copy_of(first)).second, second);
   }
@@ -40,11 +40,23 @@ class Network::QueuedLink : public Link {
 
   bool queues() const { return device_ < network_.packet_times.size(); }
 
-  Instant in_order(Instant& latest) {
+  Ailment ailment() const { return device_ == 0 ? network_.ailment : Ailment(); }
+  double unit() { return static_cast<double>(network_.random() >> 11) * 0x1p-53; }
+
+  Duration wait_for_a_core() {
+    if (!is_workers_ || network_.shared_packet_time == 0s) return 0s;
+    Instant& until = network_.all_busy_until_;
+    until = std::max(until, network_.now()) + network_.shared_packet_time;
+    return std::chrono::duration_cast<Duration>((until - network_.now()) * -std::log(1 - unit()));
+  }
+
+  Instant in_order(Instant& latest, Duration delay) {
+    for (Duration timeout = 200ms; ailment().loss > 0 && unit() < ailment().loss; timeout *= 2)
+      delay += timeout;
     const Duration half = network_.round_trip / 2;
     const Duration one_way =
         queues() ? half * 3 / 4 + Duration(network_.random() % (half / 2).count()) : half;
-    return latest = std::max(latest, network_.now() + one_way);
+    return latest = std::max(latest, network_.now() + one_way + delay);
   }
 
   // A request costs a twentieth of a packet, and a CAS or 16 loaded bytes a thousandth.
@@ -58,7 +70,7 @@ class Network::QueuedLink : public Link {
     }
     Instant& busy_until = network_.busy_until_[device_];
     busy_until = std::max(busy_until, network_.now());
-    if (queues()) busy_until += network_.packet_times[device_] * thousandths / 1000;
+    if (queues()) busy_until += network_.packet_times[device_] * ailment().slowdown * thousandths / 1000;
     packet.set(network_, busy_until);
   }
 
@@ -71,7 +83,7 @@ class Network::QueuedLink : public Link {
       rig.drain();
       rig.sink.records.clear();
     }
-    packet.set(network_, in_order(returns_));
+    packet.set(network_, in_order(returns_, ailment().lag));
   }
 
   void deliver() {
@@ -84,6 +96,7 @@ class Network::QueuedLink : public Link {
 
   Network& network_;
   const size_t device_;
+  const bool is_workers_;
   Observer& observer_;
   device::Session session_;
   Timer opening_;

@@ -8,6 +8,13 @@
 
 namespace tenure::placement {
 
+// What is wrong with the first device's link.
+struct Ailment {
+  Duration lag{};
+  double loss = 0;        // of the packets each way. TCP sends them again after 200 ms, 400 ms, and so on
+  unsigned slowdown = 1;  // of each packet
+};
+
 class Network : public control::TestPool {
  public:
   explicit Network(uint64_t seed) : chance_(seed) {}
@@ -18,6 +25,9 @@ class Network : public control::TestPool {
 
   // What a packet costs each device. One that has no entry never queues, and its round trips never vary.
   std::vector<Duration> packet_times;
+  // What a packet costs the cores that all hosts share. They serve their backlog in no order.
+  Duration shared_packet_time{};
+  Ailment ailment;
   uint64_t packets = 0;
 
  private:
@@ -25,6 +35,7 @@ class Network : public control::TestPool {
 
   std::mt19937_64 chance_;
   std::array<Instant, kMaxDevices> busy_until_{};
+  Instant all_busy_until_;
 };
 
 }  // namespace tenure::placement

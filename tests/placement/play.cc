@@ -26,7 +26,7 @@ struct Run {
 // The benchmark's mix of calls, for one worker.
 class Player {
  public:
-  Player(Run& run, uint32_t index, const Grant& grant)
+  Player(Run& run, uint32_t index, const Grant& grant, bool reserves)
       : run_(run),
         arrivals_(run.workload, run.demand, index),
         targets_(run.workload, run.demand, index),
@@ -34,6 +34,7 @@ class Player {
         kinds_(run.workload.kinds.size()),
         core_(run.network) {
     core_.update(grant);
+    if (reserves) core_.refill().open(kMaxClaimBlocks, false, 1s, [](const Result<>&) {});
     if (std::ranges::none_of(run.workload.kinds, &bench::Kind::answers_requests)) return;
     core_.extents().on_release_request([this](const ReleaseRequest& request) { give_back(request); });
   }
@@ -61,6 +62,13 @@ class Player {
     });
   }
 
+  // As if its host had died and been swept.
+  void drop_all() {
+    for (size_t kind = 0; kind < kinds_.size(); ++kind) {
+      while (!kinds_[kind].claims.empty()) core_.drop(next_victim(kind));
+    }
+  }
+
   worker::Traffic traffic() const { return core_.router().traffic(); }
   Jobs& jobs() { return jobs_; }
 
@@ -76,9 +84,7 @@ class Player {
   };
 
   Instant now() const { return run_.network.now(); }
-  BlockCount draw_size(size_t kind) {
-    return random_.between(run_.workload.kinds[kind].min_blocks, run_.workload.kinds[kind].max_blocks);
-  }
+  BlockCount draw_size(size_t kind) { return bench::draw_size(run_.workload.kinds[kind], random_); }
 
   void call(Duration due) {
     double point = 0;
@@ -133,15 +139,40 @@ class Player {
         run_.held + blocks + run_.workload.blocks / 100 < run_.workload.blocks ? 1 : 0;
   }
 
+  // It passes over late claims while there may be others.
+  BlockCount evict(size_t kind, worker::Victims& victims) {
+    std::deque<Handle>& claims = kinds_[kind].claims;
+    const auto timely =
+        std::ranges::find_if(claims, [](const Handle& claim) { return !claim->tenancy->session.late(); });
+    for (ptrdiff_t late = timely == claims.end() ? 0 : timely - claims.begin(); late > 0; --late) {
+      claims.push_back(std::move(claims.front()));
+      claims.pop_front();
+    }
+    Handle victim = claims.empty() ? Handle() : next_victim(kind);
+    const BlockCount blocks = victims.count(victim.get());
+    if (victim) core_.stock().drop({.holding = victim.detach(), .evicted = true});
+    return blocks;
+  }
+
+  Handle take(size_t kind, BlockCount blocks) {
+    const worker::Stock::Taken taken = core_.stock().take(blocks, now(), true);
+    worker::Victims victims(worker::Victims::kLateForStock);
+    for (BlockCount given = 0; taken.holding != nullptr && given < taken.lack && victims.may_go_on();) {
+      given += evict(kind, victims);
+    }
+    core_.attend();
+    return Handle::adopt(taken.holding);
+  }
+
   // As the library does for `evict`.
   Job insert(size_t kind, ClaimRequest request, worker::Done<Handle> done) {
+    if (Handle taken = request.contiguous ? Handle() : take(kind, request.blocks))
+      co_return done(std::move(taken));
     const Instant deadline = now() + 10s;
     const auto insert = std::make_shared<worker::Insert>(std::span(&request, 1));
     for (;;) {
       while (insert->lack(core_, deadline - now()) > 0) {
-        Handle victim = kinds_[kind].claims.empty() ? Handle() : next_victim(kind);
-        insert->victims().count(victim.get());
-        if (victim) core_.stock().drop({.holding = victim.detach(), .evicted = true});
+        evict(kind, insert->victims());
         core_.attend();
       }
       const Instant asked = now();
@@ -213,7 +244,7 @@ class Player {
   worker::WorkerCore core_;  // last, since it answers calls as it ends
 };
 
-void join(Run& run, std::deque<Player>& players) {
+void join(Run& run, std::deque<Player>& players, bool reserves) {
   const BlockCount each = run.workload.blocks / run.workload.devices;
   while (run.network.rigs.size() < run.workload.devices) run.network.add(each);
   for (uint32_t index = 0; index < run.workload.workers(); ++index) {
@@ -229,7 +260,7 @@ void join(Run& run, std::deque<Player>& players) {
       grant.devices.push_back({run.network.sites[device].endpoint, device * each, each, credential});
       rig.drain();
     }
-    players.emplace_back(run, index, grant);
+    players.emplace_back(run, index, grant, reserves);
   }
 }
 
@@ -262,7 +293,11 @@ worker::Traffic traffic_of(const std::deque<Player>& players) {
   return sum;
 }
 
-PhaseFigures play_phase(Run& run, const bench::Phase& phase, const std::deque<Player>& players) {
+PhaseFigures play_phase(Run& run, const bench::Phase& phase, std::deque<Player>& players) {
+  for (uint32_t index = 0; index < players.size(); ++index) {
+    if (raw(run.workload.head_of(index)) + phase.absent_hosts >= run.workload.hosts)
+      players[index].drop_all();
+  }
   const worker::Traffic before = traffic_of(players);
   run.figures = {phase.name, std::vector<KindFigures>(run.workload.kinds.size())};
   run.network.packets = 0;
@@ -270,6 +305,7 @@ PhaseFigures play_phase(Run& run, const bench::Phase& phase, const std::deque<Pl
   for (int sample = 0, counted = 0; sample < kSamples; ++sample) {
     run.network.pass(bench::from_seconds(phase.seconds) / kSamples);
     const double held = static_cast<double>(run.held) / static_cast<double>(run.workload.blocks);
+    run.figures.least_held = std::min(run.figures.least_held, held);
     run.contested &= held > 0.9;
     if (run.contested) run.figures.held_contested += (held - run.figures.held_contested) / ++counted;
   }
@@ -279,6 +315,10 @@ PhaseFigures play_phase(Run& run, const bench::Phase& phase, const std::deque<Pl
   figures.held = static_cast<double>(run.held) / static_cast<double>(run.workload.blocks);
   figures.missed = static_cast<double>(after.cases.missed - before.cases.missed) /
                    static_cast<double>(std::max<uint64_t>(after.cases.sent - before.cases.sent, 1));
+  for (device::Rig& rig : run.network.rigs) {
+    figures.last_host_held += static_cast<double>(rig.record(run.workload.hosts - 1).owned) *
+                              run.workload.hosts / static_cast<double>(run.workload.blocks);
+  }
   figures.requests = after.requests - before.requests;
   figures.packets = run.network.packets;
   figures.unanswered = run.unanswered;
@@ -291,11 +331,12 @@ PhaseFigures play_phase(Run& run, const bench::Phase& phase, const std::deque<Pl
 
 }  // namespace
 
-std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& conditions) {
+std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& conditions,
+                               const std::function<void(const PhaseFigures&)>& ended) {
   std::erase_if(workload.phases, [](const bench::Phase& phase) { return phase.rate == bench::kClosedLoop; });
   Run run{workload};
   std::deque<Player> players;
-  join(run, players);
+  join(run, players, conditions.reserves);
   const Task<> beating = beat(run).in_background();
   NoDisk disk;
   std::optional<manager::Manager> manager;
@@ -312,11 +353,18 @@ std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& condi
     run.network.packet_times.assign(workload.devices, Duration(1s) / conditions.packets_per_second);
     run.network.packet_times.back() *= conditions.slowdown;
   }
+  if (conditions.shared_packets_per_second > 0) {
+    run.network.shared_packet_time = Duration(1s) / conditions.shared_packets_per_second;
+  }
   run.start = run.network.now();
   for (Player& player : players) player.call_when_due();
   std::vector<PhaseFigures> figures;
   figures.reserve(workload.phases.size());
-  for (const bench::Phase& phase : workload.phases) figures.push_back(play_phase(run, phase, players));
+  for (const bench::Phase& phase : workload.phases) {
+    run.network.ailment = phase.name == "ailing" ? conditions.ailment : Ailment();
+    figures.push_back(play_phase(run, phase, players));
+    ended(figures.back());
+  }
   return figures;
 }
 

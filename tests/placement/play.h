@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bench/workload.h"
+#include "tests/placement/network.h"
 
 namespace tenure::placement {
 
@@ -11,6 +12,9 @@ struct Conditions {
   unsigned packets_per_second = 0;  // that a device serves. With 0 nothing queues, and round trips never vary
   unsigned slowdown = 1;            // of the last device
   bool manager = true;
+  bool reserves = false;                   // claims that pass `evict` are takes
+  unsigned shared_packets_per_second = 0;  // that all workers together can send. 0 is no limit
+  Ailment ailment{};                       // in the phase "ailing"
 };
 
 // Times, in order. A cache's grant is timed from its first try, over all its refusals and evictions.
@@ -33,6 +37,8 @@ struct PhaseFigures {
   double held = 0;            // of the pool, at the end
   double held_contested = 0;  // on average, from the first refusal on
   double missed = 0;          // of the table's CASes
+  double least_held = 1;
+  double last_host_held = 0;  // of an even share, at the end
   BlockCount given = 0;       // back, by listeners
   uint64_t operations = 0;
   uint64_t requests = 0;
@@ -41,6 +47,8 @@ struct PhaseFigures {
 };
 
 // It first fills the pool to the first phase's targets, with no queues. Closed-loop phases are left out.
-std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& conditions);
+std::vector<PhaseFigures> play(
+    bench::Workload workload, const Conditions& conditions,
+    const std::function<void(const PhaseFigures&)>& ended = [](const PhaseFigures&) {});
 
 }  // namespace tenure::placement
