@@ -39,25 +39,6 @@ bool DeviceSession::must_resend(const ReplyView& reply) {
   return unknown && !lost();
 }
 
-void DeviceSession::watch_lateness(Runtime::Callback changed) {
-  lateness_changed_ = std::move(changed);
-  claims().on_silence([this] {
-    if (late_.exchange(true)) return;
-    late_since_ = runtime().now();
-    probe();
-    lateness_changed_();
-  });
-}
-
-void DeviceSession::probe() {
-  const Range anything{layout().header.start, sizeof(uint64_t)};
-  claims().send(Op::kLoad, bytes_of(anything), {}, [this](const ReplyView& reply) {
-    if (should_retry(reply.status, reply.cause)) return probe();
-    late_ = false;
-    lateness_changed_();
-  });
-}
-
 DeviceSession::AwaitedChange::AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next)
     : session_(session), entries_(session.lost() ? entries.first(0) : entries), next_(next) {
   if (!entries_.empty()) send();

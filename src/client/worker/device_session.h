@@ -11,6 +11,7 @@
 #include <bit>
 
 #include "client/worker/bulk/bulk_channel.h"
+#include "client/worker/lateness.h"
 #include "control/offers/table_session.h"
 #include "core/base/system.h"
 
@@ -85,12 +86,10 @@ class DeviceSession : public offers::TableSession {
     bits = (bits & ~(1 << raw(block) % 8)) | static_cast<int>(mine) << raw(block) % 8;
   }
 
-  // The worker's one detector of silence. The device is late from when a reply is overdue until it answers a
-  // request that was sent after that. `changed` runs at both moments.
-  void watch_lateness(Runtime::Callback changed);
-  bool late() const { return late_.load(std::memory_order_relaxed); }  // any thread may ask
-  Duration late_for() const { return late() ? runtime().now() - late_since_ : 0s; }
-  bool was_late_since(Instant time) const { return late() || late_since_ >= time; }
+  Lateness& lateness() { return lateness_; }
+  const Lateness& lateness() const { return lateness_; }
+  bool late() const { return lateness_.late(); }  // any thread may ask
+  Duration late_for() const { return lateness_.late_for(); }
 
   BulkChannel& bulk() { return bulk_; }
   // Tells apart the incarnations, and the lives of the device, in which one word can recur.
@@ -98,16 +97,13 @@ class DeviceSession : public offers::TableSession {
   const CasCounts& cas_counts() const { return cas_counts_; }
 
  private:
-  void probe();
   void bear_witness();
 
   BulkChannel bulk_;
   Mapping mine_;  // a bit for each block
   BlockCount mine_count_ = 0;
   bool closed_ = false;
-  std::atomic<bool> late_ = false;
-  Instant late_since_ = Instant::min();
-  Runtime::Callback lateness_changed_;
+  Lateness lateness_{*this};
   CasCounts cas_counts_;
   uint64_t changes_witnessed_ = 0;
   Runtime::Timer witness_timer_;

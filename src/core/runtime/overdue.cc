@@ -38,14 +38,19 @@ void OverdueDetector::stop() {
 
 Instant OverdueDetector::due() const {
   if (period_ends_ == Instant()) return since_ + kMostWait;  // nothing has been measured
-  // One long wait is chance. A link that is slow period after period is congested, and alarms would add to
-  // that.
-  const Duration most = std::clamp(kMargin * std::min(longest_[1], longest_[2]), kMostWait, kPeriod);
-  return since_ + std::clamp(kMargin * std::max(longest_[0], longest_[1]), kLeastWait, most);
+  return since_ + std::clamp(kMargin * std::max(longest_[0], longest_[1]), kLeastWait, kMostWait);
 }
 
+std::optional<Duration> OverdueDetector::longest() const {
+  if (period_ends_ == Instant() || runtime_.now() > period_ends_ + 2 * kPeriod) return std::nullopt;
+  return std::max(longest_[0], longest_[1]);
+}
+
+Duration OverdueDetector::excused() const { return std::min(kMargin * congestion_(), kPeriod); }
+
 void OverdueDetector::ring() {
-  if (runtime_.now() < due()) return set(runtime_, due());
+  if (const Instant limit = std::max(due(), since_ + excused()); runtime_.now() < limit)
+    return set(runtime_, limit);
   if (std::exchange(state_, State::kLate) == State::kWaiting)
     return set(runtime_, runtime_.now() + kSecondLook);
   state_ = State::kOverdue;

@@ -1,0 +1,50 @@
+#include "client/worker/lateness.h"
+
+namespace tenure::worker {
+namespace {
+
+// A link that loses a fifth of its packets passes the probes of this time once in 7,000 tries.
+constexpr Duration kStallMemory = 2s;
+constexpr Duration kProbeInterval = 100ms;
+
+}  // namespace
+
+void Lateness::judge_among(Peers& peers) {
+  peers_ = &peers;
+  session_.claims().waits().allow_for([this] { return session_.lost() ? 0s : peers_->congestion(); });
+  session_.claims().on_silence([this] {
+    if (session_.lost() || late_.exchange(true)) return;
+    since_ = session_.runtime().now();
+    probe();
+    peers_->lateness_changed();
+  });
+}
+
+void Lateness::probe() {
+  Channel& channel = session_.claims();
+  const Range anything{session_.layout().header.start, sizeof(uint64_t)};
+  const auto hear = [this, sent = session_.runtime().now(),
+                     links = channel.links_opened()](const ReplyView& reply) {
+    if (session_.should_retry(reply.status, reply.cause)) return probe();
+    if (session_.lost() || reply.status != Status::kOk || !peers_->has_prompt_device()) return end();
+    judge(session_.runtime().now() - sent, links != session_.claims().links_opened());
+  };
+  channel.send(Op::kLoad, bytes_of(anything), {}, hear);
+}
+
+void Lateness::judge(Duration trip, bool dialled) {
+  const Instant now = session_.runtime().now();
+  if (trip > session_.claims().waits().most_wait()) {
+    if (!dialled && now < std::exchange(stalled_at_, now) + kStallMemory) doubted_until_ = now + kStallMemory;
+    return probe();
+  }
+  if (now >= doubted_until_) return end();
+  next_probe_ = session_.runtime().after(kProbeInterval, [this] { probe(); });
+}
+
+void Lateness::end() {
+  late_ = false;
+  if (!session_.lost()) peers_->lateness_changed();
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,49 @@
+// The worker's one rule for when a device is late, and so is used last. journal/one-rule-for-lateness.md has
+// the rules that lost.
+//
+//  1. A wait that most of the devices in use share is congestion. It makes none of them late, since to leave
+//     one for another would only add work.
+//  2. A device is late once a reply is overdue, both for that device and for the congestion.
+//  3. While another device is prompt, it stays late until it answers in time. One stall may be chance, but
+//     after two it must go on answering in time for a while.
+#pragma once
+
+#include "control/offers/table_session.h"
+
+namespace tenure::worker {
+
+class Lateness {
+ public:
+  // All of the worker's devices.
+  class Peers {
+   public:
+    virtual ~Peers() = default;
+    virtual Duration congestion() const = 0;
+    virtual bool has_prompt_device() const = 0;
+    virtual void lateness_changed() = 0;
+  };
+
+  explicit Lateness(offers::TableSession& session) : session_(session) {}
+
+  // REQUIRES: they last until the session is lost.
+  void judge_among(Peers& peers);
+
+  bool late() const { return late_.load(std::memory_order_relaxed); }  // any thread may ask
+  Duration late_for() const { return late() ? session_.runtime().now() - since_ : 0s; }
+  bool was_late_since(Instant time) const { return late() || since_ >= time; }
+
+ private:
+  void probe();
+  void judge(Duration trip, bool dialled);
+  void end();
+
+  offers::TableSession& session_;
+  Peers* peers_ = nullptr;
+  std::atomic<bool> late_ = false;
+  Instant since_ = Instant::min();
+  Instant stalled_at_ = Instant::min();
+  Instant doubted_until_ = Instant::min();
+  Runtime::Timer next_probe_;
+};
+
+}  // namespace tenure::worker
