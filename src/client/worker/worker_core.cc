@@ -113,7 +113,7 @@ bool WorkerCore::collect() {
   }
   others.clear();
   tally_.taken(news.takes);
-  if (news.served > 0) room_.asked(news.served, news.largest);
+  if (news.served > 0) room_.demand().asked(news.served, news.largest);
   refill_.count(news);
   if (news.low) refill_.tend();
   return news.low;
@@ -137,7 +137,7 @@ void WorkerCore::tick() {
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
     // With no manager, nothing would give back what a rival gained from each victim.
-    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged(!room_.is_managed());
+    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged(!room_.share().is_managed());
     if (!outbox.held().empty()) tick_within(hold());
   }
   ledger_.trim();
@@ -156,7 +156,7 @@ std::shared_ptr<void> WorkerCore::gather(Duration most) {
 
 Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
   check_blocks(request.blocks, "claim");
-  room_.asked(request.blocks, request.blocks);
+  room_.demand().asked(request.blocks, request.blocks);
   return claimer_.order(order_for(request, runtime_.now(), timeout, Customer::kCaller), std::move(done));
 }
 
@@ -174,7 +174,7 @@ Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration t
   const Instant now = runtime_.now();
   return AllOf<Handle>::start(runtime_, now + timeout, requests.size(), std::move(done),
                               [&](size_t index, Done<Handle> each) {
-                                room_.asked(requests[index].blocks, requests[index].blocks);
+                                room_.demand().asked(requests[index].blocks, requests[index].blocks);
                                 Order order = order_for(requests[index], now, timeout, customer);
                                 order.waits_until = waits_until;
                                 if (!victims_on.empty()) order.victims_on = victims_on[index];

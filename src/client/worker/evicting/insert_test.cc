@@ -455,7 +455,8 @@ TEST(Insert, MovesACacheAtItsQuotaOffADrainingDeviceAndKeepsItsSize) {
     for (BlockCount inserted = 0; inserted < 2 * 384; inserted += blocks, cache.pool.pass(1ms)) {
       ASSERT_TRUE(cache.insert({blocks})) << blocks;
       ASSERT_GE(cache.held.size() * blocks, 384 - 384 / 8) << blocks;
-      ASSERT_LE(cache.core.room().allowance(1) + cache.core.router().held(), 384) << "a sibling would pay";
+      ASSERT_LE(cache.core.room().share().allowance(1) + cache.core.router().held(), 384)
+          << "a sibling would pay";
     }
     EXPECT_EQ(cache.core.router().held(0), 0);
   }

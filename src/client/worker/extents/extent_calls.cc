@@ -122,8 +122,8 @@ Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Du
   if (call.answered()) co_return;
   const BlockCount blocks = entries.size();
   const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
-  room_.offered(giving->receiver, raw(session.identity().device_index),
-                outcome == Published::kQuota ? blocks : 0);
+  room_.demand().offered(giving->receiver, raw(session.identity().device_index),
+                         outcome == Published::kQuota ? blocks : 0);
   if (call.answered() && !giving->committing) co_return;  // the claim is the caller's again
 
   askable_.giving.erase(handle->id);
@@ -262,12 +262,12 @@ Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeo
 
 void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listener) {
   listener_ = std::move(listener);
-  room_.set_kind(WorkerRecord::kListens, listener_ != nullptr);
+  room_.demand().set_kind(WorkerRecord::kListens, listener_ != nullptr);
   ring_all();
 }
 
 void ExtentCalls::ask_for_dues(BlockCount idle) {
-  const Dues dues = listener_ && !closed_ ? room_.take_dues(idle) : Dues();
+  const Dues dues = listener_ && !closed_ ? room_.debt().take_dues(idle) : Dues();
   ReleaseRequest asked{.amount = dues.blocks, .to_defragment = dues.to_move, .shortage = !dues.to_move};
   if (dues.device && dues.blocks > 0) {
     for (const Handle& handle : ledger_.handles()) {

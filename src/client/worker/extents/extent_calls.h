@@ -116,7 +116,7 @@ class ExtentCalls {
 
   bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
   // In a full pool any worker may be renewing blocks in a Clearing. That is rung anew, so it need not poll.
-  bool hears_rings() const { return reads_requests() || room_.is_managed(); }
+  bool hears_rings() const { return reads_requests() || room_.share().is_managed(); }
   void ring_all();
   Job read_device(size_t device);
   Task<> read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready);

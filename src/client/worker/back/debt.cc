@@ -1,0 +1,63 @@
+#include "client/worker/back/debt.h"
+
+namespace tenure::worker {
+namespace {
+
+constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid
+constexpr Duration kAskAgain = 500ms;  // after a listener's last sign of life
+
+}  // namespace
+
+Dues Debt::take_dues(BlockCount idle) {
+  const Instant now = runtime_.now();
+  // One request at a time, so that a program may either add the amounts up or go by the latest.
+  if (unanswered_ > 0 && now < ask_again_at_) return {};
+  // The inserts of a worker that evicts pay its debt, if they come soon.
+  const bool pays_itself = owes_since_ && now < std::min(evicted_at_, *owes_since_) + kLookInterval;
+  if (!share_.figures() || pays_itself) return {};
+  Dues dues{beyond(share_.excess(), idle)};
+  const size_t place = raw(share_.latest()->place);
+  const bool gathers = share_.latest()->free[place] < share_.latest()->leave &&
+                       DeviceSet(share_.latest()->counted).count() > 1;
+  if (const BlockCount there = gathers ? beyond(router_.held(place), idle) : 0; there > 0) {
+    dues = {std::min(there, dues.blocks > 0 ? dues.blocks : share_.to_move(place)), place, dues.blocks == 0};
+  }
+  ask_again_at_ = now + kAskAgain;
+  unanswered_ = dues.blocks;
+  return dues;
+}
+
+bool Debt::is_overdue() const { return owes_since_ && runtime_.now() > *owes_since_ + kPatience; }
+
+void Debt::review() {
+  const BlockCount owed = share_.excess();
+  if (owed == 0) {
+    owes_since_.reset();
+  } else if (!owes_since_ || share_.held() <= paying_below_) {
+    owes_since_ = runtime_.now();
+    paying_below_ = share_.held() - (owed + 3) / 4;
+  }
+}
+
+void Debt::let_go(BlockCount blocks, bool listens) {
+  made_room_ |= unanswered_ == 0 && listens;
+  if (unanswered_ == 0) return;
+  unanswered_ = beyond(unanswered_, blocks);
+  ask_again_at_ = runtime_.now() + kAskAgain;
+}
+
+bool Debt::report_default() {
+  if (std::exchange(evicted_, false)) evicted_at_ = runtime_.now();
+  if (std::exchange(made_room_, false)) made_room_at_ = runtime_.now();
+  review();
+  // A debt that merely lapses proves nothing, or the managers would count on it again and again.
+  if (share_.held() != held_in_default_) held_in_default_ = 0;
+  if (is_overdue()) held_in_default_ = share_.held();
+  return held_in_default_ > 0;
+}
+
+bool Debt::has_credit() const {
+  return (made_room_ || runtime_.now() < made_room_at_ + kAskAgain) && !is_overdue();
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,79 @@
+#include "client/worker/back/fair_share.h"
+
+#include <cmath>
+
+namespace tenure::worker {
+
+void FairShare::follow(const Figures& fresh, Instant until) {
+  figures_ = fresh;
+  until_ = until;
+  const size_t place = raw(fresh.place);
+  const BlockCount there = router_.held(place);
+  // With no listener only victims move, and one that is renewed is not a victim again for long. So such a
+  // worker does not move its part half by half.
+  const double part = demand_.is(WorkerRecord::kListens) ? fresh.move : 2 * fresh.move;
+  const auto moved = static_cast<BlockCount>(std::ceil(part * static_cast<double>(there)));
+  free_or_own_ = there + fresh.free[place];
+  keep_ = moved > 0 ? beyond(there, moved) : Figures::kNoShare;
+}
+
+std::optional<BlockCount> FairShare::limit() const {
+  const uint32_t share = figures() ? figures_->shares[raw(router_.grant().slot)] : Figures::kNoShare;
+  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share);
+}
+
+BlockCount FairShare::held_on(DeviceSet devices) const {
+  BlockCount blocks = 0;
+  for (const size_t device : members(router_.serving() & devices)) blocks += router_.held(device);
+  return blocks;
+}
+
+BlockCount FairShare::held() const {
+  return held_on(figures_ ? figures_->counted | figures_->draining : ~DeviceSet());
+}
+
+BlockCount FairShare::to_move(size_t device) const {
+  return figures() && raw(figures_->place) == device ? beyond(router_.held(device), keep_) : 0;
+}
+
+bool FairShare::has_placed_claim() const { return (figures_->placed >> raw(router_.grant().slot) & 1) != 0; }
+
+// Whether a claim of that size must leave room for another, which is placed. A worker whose own was refused
+// may well have settled for less.
+bool FairShare::gives_way(BlockCount blocks) const {
+  return figures() && figures_->leave > 0 &&
+         (!has_placed_claim() || (demand_.claim_waits() && blocks < figures_->leave));
+}
+
+// What it may still take on the placed device. Its own releases count, or one that evicts would go on doing
+// so until the next figures.
+int64_t FairShare::spare() const {
+  const size_t place = raw(figures_->place);
+  const bool saw = router_.is_live(place) && search(place).looked_at() >= figures_at();
+  const BlockCount free = saw ? search(place).free() : beyond(free_or_own_, router_.held(place));
+  return static_cast<int64_t>(free) - figures_->leave;
+}
+
+DeviceSet FairShare::barred(BlockCount blocks) const {
+  const bool bars = gives_way(blocks) && static_cast<int64_t>(blocks) > spare();
+  return bars ? DeviceSet().set(raw(figures_->place)) : DeviceSet();
+}
+
+BlockCount FairShare::free_for(size_t device, BlockCount blocks) const {
+  const bool leaves = gives_way(blocks) && raw(figures_->place) == device;
+  return beyond(search(device).free(), leaves ? figures_->leave : 0);
+}
+
+int64_t FairShare::bounded_allowance(BlockCount blocks) const {
+  const std::optional<BlockCount> most = limit();
+  int64_t left = most ? static_cast<int64_t>(*most) - static_cast<int64_t>(held()) : kNoLimit;
+  if (left > 0 && has_place_for_run() && blocks < demand_.run())
+    return static_cast<int64_t>(beyond(left, demand_.run()));
+  if (left <= 0 || !gives_way(blocks)) return left;
+  // Its smaller claims must not use up the share that its own placed claim waits for.
+  if (has_placed_claim()) left = static_cast<int64_t>(beyond(left, demand_.claim()));
+  const bool only_there = figures_->counted == uint64_t{1} << raw(figures_->place);
+  return only_there ? std::min(left, std::max<int64_t>(spare(), 0)) : left;
+}
+
+}  // namespace tenure::worker
