@@ -82,6 +82,38 @@ TEST_P(Scaled, GigabyteClaimsAreGrantedBesideShortRunsInANearlyFullPool) {
   }
 }
 
+TEST_P(Scaled, AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind) {
+  bench::Workload workload = load("inserts/overload.toml");
+  for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
+  std::map<std::string, PhaseFigures> phases;
+  for (const PhaseFigures& phase : play(workload, {.packets_per_second = 70000,
+                                                  .reserves = true,
+                                                  .shared_packets_per_second = 80000 / GetParam()})) {
+    EXPECT_EQ(phase.kinds[0].timeouts, 0) << phase.name;
+    phases[phase.name] = phase;
+  }
+  EXPECT_LT(phases["full"].kinds[0].grants.percentile(0.99), 5ms);
+  EXPECT_GT(phases["overload"].kinds[0].grants.percentile(0.99), 20ms) << "this is no overload";
+  EXPECT_GT(phases["joining"].least_held, 0.95);
+  EXPECT_GT(phases["joining"].last_host_held, 0.9);
+  EXPECT_LT(phases["after"].kinds[0].grants.percentile(0.99), 5ms);
+}
+
+class Ailing : public testing::TestWithParam<Ailment> {};
+
+TEST_P(Ailing, OneDeviceDelaysFewTakes) {
+  const bench::Workload workload = bench::load_workload(TENURE_WORKLOADS "/inserts/ailing.toml");
+  for (const PhaseFigures& phase :
+       play(workload, {.packets_per_second = 70000, .reserves = true, .ailment = GetParam()})) {
+    EXPECT_LT(phase.kinds[0].grants.percentile(0.99), 5ms) << phase.name;
+    EXPECT_GT(phase.least_held, 0.95) << phase.name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Quick, Ailing,
+                         testing::Values(Ailment{.lag = 20ms}, Ailment{.lag = 140ms}, Ailment{.lag = 300ms},
+                                         Ailment{.lag = 2s}, Ailment{.loss = 0.2}, Ailment{.slowdown = 400}),
+                         [](const auto& each) { return std::to_string(each.index); });
 INSTANTIATE_TEST_SUITE_P(Quick, Scaled, testing::Values(8));
 INSTANTIATE_TEST_SUITE_P(Whole, Scaled, testing::Values(1));
 

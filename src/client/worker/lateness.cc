@@ -3,9 +3,11 @@
 namespace tenure::worker {
 namespace {
 
-// A link that loses a fifth of its packets passes the probes of this time once in 7,000 tries.
+// A link that loses a fifth of its packets passes the probes of this time once in 35 tries.
 constexpr Duration kStallMemory = 2s;
-constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kProbeInterval = 250ms;
+// A stall is this many times an overdue wait. A device that is merely busy must keep its part of the load.
+constexpr int kStallMargin = 3;
 
 }  // namespace
 
@@ -34,11 +36,10 @@ void Lateness::probe() {
 
 void Lateness::judge(Duration trip, bool dialled) {
   const Instant now = session_.runtime().now();
-  if (trip > session_.claims().waits().most_wait()) {
-    if (!dialled && now < std::exchange(stalled_at_, now) + kStallMemory) doubted_until_ = now + kStallMemory;
-    return probe();
-  }
-  if (now >= doubted_until_) return end();
+  const bool stalled = trip > kStallMargin * session_.claims().waits().most_wait();
+  if (stalled && !dialled && now < std::exchange(stalled_at_, now) + kStallMemory)
+    doubted_until_ = now + kStallMemory;
+  if (now >= doubted_until_) return stalled ? probe() : end();
   next_probe_ = session_.runtime().after(kProbeInterval, [this] { probe(); });
 }
 

@@ -4,8 +4,9 @@
 //  1. A wait that most of the devices in use share is congestion. It makes none of them late, since to leave
 //     one for another would only add work.
 //  2. A device is late once a reply is overdue, both for that device and for the congestion.
-//  3. While another device is prompt, it stays late until it answers in time. One stall may be chance, but
-//     after two it must go on answering in time for a while.
+//  3. While another device is prompt, it stays late until it answers with no stall. One stall may be chance,
+//  but
+//     after two it must do so for a while.
 #pragma once
 
 #include "control/offers/table_session.h"

@@ -40,7 +40,7 @@ TEST_F(LateDevices, OneThatAnswersSlowlyStaysLateUntilItIsQuickAgain) {
   EXPECT_EQ(router.prompt(), 0b10);
   EXPECT_EQ(changes, 1);
   pool.lag[0] = 0s;
-  pool.pass(2500ms);
+  pool.pass(2600ms);
   EXPECT_EQ(router.prompt(), 0b11);
 }
 
@@ -72,7 +72,7 @@ TEST_F(LateDevices, OneStallIsForgivenAtOnceButASecondIsNot) {
   EXPECT_EQ(router.prompt(), 0b11);
   stall(0);
   EXPECT_EQ(router.prompt(), 0b10);
-  pool.pass(2100ms);
+  pool.pass(2300ms);
   EXPECT_EQ(router.prompt(), 0b11);
 }
 

@@ -42,6 +42,7 @@ struct ManyReleases {
 // A transfer keeps its tenancy alive from inside the tenancy's channel, so the channels must be emptied.
 WorkerCore::~WorkerCore() {
   closed_ = true;
+  turns_.close();
   claimer_.close();
   extents_.close();
   room_.close();
@@ -133,7 +134,7 @@ void WorkerCore::tick() {
   std::exchange(busy_, false) ? tick_within(hold()) : stock_.stop_watching();
   collect();
   refill_.tend(true);
-  const bool gathers = gathering_.stands(runtime_.now());
+  const bool gathers = gathering_.stands(runtime_.now()) || claimer_.held_back() < claimer_.most_kept();
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
     // With no manager, nothing would give back what a rival gained from each victim.
@@ -329,6 +330,7 @@ Job WorkerCore::inherit_accesses(Handle joined, Handle part) {
 Job WorkerCore::close(Duration timeout, Done<> done) {
   closed_ = true;
   refill_.close_all();
+  turns_.close();
   claimer_.close();
   extents_.close();
   room_.close();

@@ -53,6 +53,10 @@ class Claimer final : private OpenOrder::Book {
   int64_t held_back() const;  // in the outboxes, and spare
   // The devices on which the worker is known to hold a run of that length.
   DeviceSet with_own_run(BlockCount blocks) const;
+  // Its orders are piling up in a full pool. It then only renews, which needs no search and loses no race.
+  bool is_swamped() const { return runtime_.now() < swamped_until_; }
+  // Blocks of victims that it then keeps for later inserts, since it would not claim them back.
+  int64_t most_kept() const { return is_swamped() ? static_cast<int64_t>(router_.held() / 16) : 0; }
   uint64_t grants() const { return grants_; }
   // Whether an order is waiting for the reserve's room, so that no refill may take it again.
   bool needs_reserve() const { return needing_reserve_ > 0; }
@@ -115,6 +119,7 @@ class Claimer final : private OpenOrder::Book {
   // alone says when to renew. It is never the ground for a refusal.
   int64_t ceiling_ = 0;
   Instant ceiling_until_ = Instant::min();
+  Instant swamped_until_ = Instant::min();
   bool closed_ = false;
 };
 
