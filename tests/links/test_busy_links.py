@@ -48,3 +48,13 @@ def test_the_upkeep_of_a_full_pool_takes_little_of_a_devices_link(tmp_path):
     *_, mbit_sent = json.loads((tmp_path / "costs.json").read_text())["full"]["wire"]["total"]
     assert 0 < mbit_sent < 8, said
     assert "Fences for silence: 0" in said
+
+
+@pytest.mark.parametrize(
+    "fault", ["device-lag:100", "device-lag:300", "device-lag:1500", "device-loss:20", "device-mbit:1"]
+)
+def test_one_ailing_device_holds_up_few_takes(fault):
+    said = output_of("link_faults.py", f"{fault} --shape 32x4x2 --after 3")
+    assert float(re.search(r"at once ([\d.]+)%", said)[1]) > 99, said
+    assert "unanswered 0, refused 0," in said
+    assert "the audit exits with 0" in said

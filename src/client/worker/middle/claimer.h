@@ -92,6 +92,7 @@ class Claimer final : private OpenOrder::Book {
   // The largest claim that could be served if the worker let go of everything.
   BlockCount reach();
   void note_ceiling(const OpenOrder& open);
+  void note_backlog(Instant now);
   void note_lost_race(const DeviceTenancy& tenancy, const Need& need);
 
   Router& router_;
