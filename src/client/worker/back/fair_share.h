@@ -34,7 +34,7 @@ class FairShare {
   // Managers place one large claim at a time on a device, and gather room for it there.
   bool has_placed_claim() const;  // REQUIRES: there are figures
   bool has_place_for_run() const {
-    return figures() != nullptr && figures()->leave == 0 && has_placed_claim();
+    return figures() != nullptr && figures_->leave == 0 && has_placed_claim();
   }
   bool gives_way(BlockCount blocks) const;
   DeviceSet barred(BlockCount blocks) const;
