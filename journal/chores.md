@@ -1,0 +1,75 @@
+# Chores: what a worker and an agent cost between calls
+
+**The problem.** With eight workers a host, each makes only 195 inserts a second, and in 0.4.0 sent over 100 requests a second beside them. At 64 hosts that put take p99 at
+five to six times the load generator's own, on 23 cores. No function was hot. A wake-up costs a virtual machine 25 to 30 µs, so the count of wake-ups and packets is the cost.
+
+## What was built
+
+| Change | Rule | Gain by itself |
+|---|---|---|
+| [One sleep a timer](bugs/two-wake-ups-for-each-timer.md) | | Half of a timer's CPU |
+| Watch | A channel with no request waiting has no timer | A worker's wake-ups, 86 to 57 a second † |
+| Spin | A loop polls sockets only while a call waits | Workers' cores, 4.9 to 4.3 † |
+| Lease | It is renewed at half, or from 375 ms with a refill | A worker's packets, 36 to 30 † |
+| Steady | A settled worker stores its record every 250 ms | 36 to 29 † |
+| Pace | A refill for every 16 takes, from 25 to 125 ms, within three quarters of the cap | A fixed 100 ms cut control requests by 38% † |
+| Grid | A worker's timers fall on multiples of 250 ms (`next_chore`) | Not measured apart |
+| Ride | An agent's looks leave in its beat's packet | Daemons' packets, by 24% † |
+| Once | Its timers share the beat's tick, and replies gather for 1 ms | Its wake-ups, 87 to 54 † |
+
+† From prototypes that had a switch for each. The final code was measured only in groups.
+
+The prototypes had five traps.
+
+- To restart the watch at each request asked the socket for its progress, a system call on every claim. It now starts without.
+- That new timer would also make each asynchronous call wake the library's thread. So while other threads send, it sleeps for 50 ms at most.
+- A program with no thread that polls every 400 ms would lose a lease that is renewed at half. So it asks two of its own turns ahead.
+- Figures last 500 ms, so a look every 250 ms leaves a late manager little slack. Old figures, a debt or a refusal bring back the 100 ms.
+- An agent that looks for dead workers less often is slower if the socket closes before the lock. It looks again 20 ms after a close.
+
+**The price.** Reserves hold 1.0% of the pool, not 0.5%. A slow worker's drop waits up to 125 ms, not 25. A settled worker hears of a newcomer up to 150 ms later.
+
+## The test that the timers broke
+
+`RefillsAgainAfterStallsWhileAClaimWaited` ended by checking that the reserve was not empty at that instant. One device there lags 20 ms. Whenever refills come from it, 16 blocks
+arrive every 40 ms and are taken in 16, so the reserve is empty 60% of the time. Which device serves depends on when it last seemed late, and so on the timers' phase.
+On 0.4.0 the same check fails after 9 of the 40 stalls, though not the last. So the test had passed by luck. It now counts the takes that are served after every stall.
+
+## 64 hosts of 8 workers
+
+`tests/speed/eight_workers.py`, on a quiet AMD EPYC guest of 32 cores, at 100,000 stamped inserts a second. The ranges are of three alternating runs; times are p99s in µs.
+
+| | Take | Until written | Packets an insert | Cores |
+|---|---|---|---|---|
+| `noop` | 90 to 115 | | 0 | 2.1 to 2.7 |
+| `echo` | 156 to 177 | 277 to 326 | 1.03 | 9.9 to 10.7 |
+| 0.4.0 | 541 to 598 | 1,237 to 5,277 | 1.49 | 22.7 to 23.5 |
+| 7061a739 | 265 to 310 | 559 to 679 | 1.27 | 16.1 to 17.4 |
+| The same, with long-tailed sizes | 751 to 1,045 | 1,433 to 89,189 | 1.48 | 21.2 to 22.8 |
+
+The aims were twice `noop`'s take, twice `echo`'s time until written, and 1.25 times its CPU. **All three were missed:** 2.7 to 3.1, 2.0 to 2.2, and 1.6 to 1.7.
+`echo`'s own take is 1.5 to 1.8 times `noop`'s. At 12 hosts on 8 cores the CPU was 1.14 to 1.27 times `echo`'s, so small runs flatter it. My guess is colder caches among 512 processes,
+each with four busy sockets where `echo` has one. That was not measured.
+
+With long-tailed sizes, 5% of takes are plain claims. The cap of 2% leaves each reserve 163 blocks, on two devices, and 1% of the sizes are over 140.
+On paper, dividing the cap by use would save only 28% of those misses, and needs a new field in the record.
+
+Through paused hosts, a device's restart and a rolling restart, the worst second was 558 and 704 µs in two runs, against a steady 270 and 365. Refusals were 0.00%.
+
+## What lost
+
+[naps.patch](chores/naps.patch) has these switches. The machine was of the same kind, and each row is one or two runs; two runs that the host disturbed are in brackets.
+
+| Variant | Take | Until written | Cores |
+|---|---|---|---|
+| As built | 287, 299 (691) | 596, 625 (3,007) | 16.6, 16.8 (19.9) |
+| Sleep for a lone write's reply, `GAP=200` | 293 (798) | 766 (7,850) | 16.6 (18.7) |
+| Nap for it, so that the device need not wake the worker, `NAPC=70` | 376, 849 | 811, 2,344 | 19.0, 20.6 |
+| Nap for refills' replies, `NAPU=300` | 319, 360 | 661, 7,548 | 17.4, 18.4 |
+| Poll for 200 µs, and go on trying | 303, 309 | 604, 632 | 17.1 |
+| Pace within the whole cap, `PART=12` | 278, 368 | 569, 814 | 16.2, 17.6 |
+| A packet earns the device no polling, `EARN=0` | 306 | 733 | 17.9 |
+| It earns 80 µs | 301 | 531 | 17.4 |
+
+**Wrong guesses.** That 512 workers which poll keep each other from the cores: a sleep costs as much as the polling that it saves, and a nap more.
+That a nap would gather a refill's two replies for free.
