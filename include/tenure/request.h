@@ -22,6 +22,7 @@ struct ReleaseRequest {
   std::string tag;               // if it asks for an extent by its tag
   bool to_defragment = false;    // only the place is wanted: the worker may claim as many again
   bool shortage = false;         // the worker holds more than its share, and is asked again while it does
+  bool drain = false;  // all that it holds on a device is wanted or, with `shortage`, all that its host holds
 };
 
 }  // namespace tenure

@@ -140,6 +140,7 @@ typedef struct tenure_release_request {
   const char* tag;    /* "" unless it asks for an extent by its tag */
   bool to_defragment; /* only the place is wanted: the worker may claim as many again */
   bool shortage;      /* the worker holds more than its share, and is asked again while it does */
+  bool drain;         /* a whole device is wanted or, with `shortage`, the host is being drained */
 } tenure_release_request;
 
 typedef void (*tenure_release_listener)(const tenure_release_request* request, void* context);

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import functools
+import itertools
 import json
 import multiprocessing
 import os
@@ -20,6 +21,7 @@ from timing import KIB, MIB, TENURE, cell, cluster_of, row
 from tenure.cache import Cache
 
 PAGE = 643 * KIB
+CORES = sorted(os.sched_getaffinity(0))
 
 
 def value_of(key: str, size: int) -> bytes:
@@ -112,10 +114,12 @@ def speed(directory: str, options: argparse.Namespace) -> None:
             cache.clear()
 
 
-def read_prefix(directory: str, head: int, start: float, end: float, rest: float) -> tuple[int, int]:
+def read_prefix(directory: str, head: int, start: float, rest: float, shared: bool) -> tuple[int, int]:
     prompt, reads = Prompt("prefix", 8, PAGE), 0
-    with Cache(directory, head, shared=True) as cache:
-        while (due := max(start + reads * rest, time.monotonic())) < end:
+    with Cache(directory, head, shared=shared) as cache:
+        while not shared and not all(cache.set_many(zip(prompt.keys, prompt.values, strict=True))):
+            time.sleep(0.1)
+        while (due := max(start + reads * rest, time.monotonic())) < start + 5:
             time.sleep(max(0, due - time.monotonic()))
             prompt.load(cache)
             reads += 1
@@ -123,7 +127,9 @@ def read_prefix(directory: str, head: int, start: float, end: float, rest: float
 
 
 def crowd(directory: str, options: argparse.Namespace) -> None:
-    """All other hosts read one prefix at the same moments, while its holder gets pages of its own."""
+    """All other hosts read a prefix at the same moments, while its holder gets pages of its own. They have
+    half of the cores. To tell a busy holder from busy devices, they also read private copies.
+    """
     holder, own = Cache(directory, 0, shared=True), Prompt("own", 1, PAGE)
     for prompt in own, Prompt("prefix", 8, PAGE):
         prompt.store(holder)
@@ -132,21 +138,18 @@ def crowd(directory: str, options: argparse.Namespace) -> None:
         while time.monotonic() < until:
             yield own.load(holder)
 
-    row("rest", "reads", "missed", "the holder's p50 and p99 alone", "and meanwhile")
-    with multiprocessing.get_context("spawn").Pool(options.hosts - 1) as others:
-        for rest in [1.0, 0.0]:
+    row("prefix", "every", "reads", "missed", "the holder's p50 and p99 alone", "and meanwhile")
+    spawn = multiprocessing.get_context("spawn")
+    with spawn.Pool(options.hosts - 1, os.sched_setaffinity, (0, CORES[len(CORES) // 2 :])) as others:
+        for rest, shared in itertools.product([0.25, 0.0], [True, False]):
             start = time.monotonic() + 10
-            tasks = [(directory, head, start, start + 5, rest) for head in range(1, options.hosts)]
+            tasks = [(directory, head, start, rest, shared) for head in range(1, options.hosts)]
             reading = others.starmap_async(read_prefix, tasks, 1)
-            time.sleep(6)
+            time.sleep(8)
             spells = [[*own_times(until)] for until in (start, start + 5)]
             reads, missed = map(sum, zip(*reading.get(), strict=True))
-            row(
-                f"{rest} s",
-                reads,
-                missed + own.missed,
-                *(f"{cell(statistics.median(each))}, {cell(p99(each))}" for each in spells),
-            )
+            times = (f"{cell(statistics.median(each))}, {cell(p99(each))}" for each in spells)
+            row("the holder's" if shared else "their own", f"{rest} s", reads, missed + own.missed, *times)
 
 
 def faults(directory: str, options: argparse.Namespace) -> None:
@@ -181,8 +184,37 @@ def faults(directory: str, options: argparse.Namespace) -> None:
         row(fault, *(f"{wait * 1e3:.0f} ms" for wait in waits))
 
 
+def drains(directory: str, options: argparse.Namespace) -> None:
+    """Every host has a prompt, and the last keeps getting the first's and setting pages of its own."""
+    caches = [Cache(directory, head, shared=True) for head in range(options.hosts)]
+    prompts = [Prompt(f"prompt-{head}", 2048 // options.hosts, PAGE) for head in range(options.hosts)]
+    for cache, prompt in zip(caches, prompts, strict=True):
+        prompt.store(cache)
+    own = Prompt("own", 16, PAGE)
+    row("drain", "took", "values that stayed", "gets that missed meanwhile")
+    for kind in ["device", "host"]:
+        began, gets, missed = time.monotonic(), 0, 0
+        with subprocess.Popen(
+            [TENURE, kind, "drain", "0", "--dir", directory], stdout=subprocess.PIPE
+        ) as drain:
+            while drain.poll() is None:
+                own.store(caches[-1])
+                page = random.randrange(len(prompts[0].keys))
+                value = caches[-1].get(prompts[0].keys[page])
+                assert value in (None, prompts[0].values[page])
+                gets, missed = gets + 1, missed + (value is None)
+        took = time.monotonic() - began
+        kept = [
+            caches[-1].get(key) == value
+            for each in prompts
+            for key, value in zip(each.keys, each.values, strict=True)
+        ]
+        assert drain.returncode == 0
+        row(kind, cell(took), f"{sum(kept)} of {len(kept)}", f"{missed} of {gets}")
+
+
 def main() -> None:
-    measures = {measure.__name__: measure for measure in (hits, speed, crowd, faults)}
+    measures = {measure.__name__: measure for measure in (hits, speed, crowd, faults, drains)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("--trace", type=Path, default="conversation_trace.jsonl")
@@ -191,6 +223,8 @@ def main() -> None:
     parser.add_argument("--transport", choices=["tcp", "shm"], default="tcp")
     options = parser.parse_args()
     shape = [f"--{name}={getattr(options, name)}" for name in ("hosts", "devices", "transport")]
+    if options.measure == "crowd":
+        os.sched_setaffinity(0, CORES[: len(CORES) // 2])
     with cluster_of(*shape, "--size=16GiB", "--overcommit", "--share-cache") as directory:
         measures[options.measure](directory, options)
 

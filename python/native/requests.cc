@@ -94,6 +94,8 @@ void bind_requests(Module& module, Class& worker) {
                     "Only the place is wanted: the worker may claim as many again.")
       .def_readonly("shortage", &ReleaseRequest::shortage,
                     "A manager asks because others are refused, and asks again while they are.")
+      .def_readonly("drain", &ReleaseRequest::drain,
+                    "A whole device is wanted or, with `shortage`, the host is being drained.")
       .def("__repr__", [](const ReleaseRequest& self) {
         return fmt::format("<tenure.ReleaseRequest amount={}>", self.amount);
       });

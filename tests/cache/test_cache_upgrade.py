@@ -7,8 +7,10 @@ import struct
 
 import pytest
 
+import tenure
 from harness import is_running, pause, wait_until
-from keepers import index_of, overwrite, stop_keeper
+from keepers import index_of, overwrite, restart_keeper, stop_keeper
+from sharing import start_members
 from tenure.cache import Cache
 from values import MIB, program, value_of
 
@@ -34,6 +36,19 @@ print(cache.stats().keeper_pid)"""
     os.kill(keeper, signal.SIGTERM)
     wait_until(lambda: not is_running(keeper))
     assert sum(open_cache(cluster).exists_many(keys)) == len(keys)
+
+
+def test_a_keeper_of_the_last_release_must_be_restarted_before_its_host_shares(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    source = "print(Cache(socket=sys.argv[1], timeout=30).set('key', b'value'))"
+    with program(source, cluster.runtime / "host-0.sock", release=PREVIOUS) as user:
+        assert user.stdout.read() == "True\n"
+    private = open_cache(cluster)
+    with pytest.raises(tenure.Unavailable, match="too old to share"):
+        open_cache(cluster, shared=True)
+    restart_keeper(cluster, private)
+    assert open_cache(cluster, shared=True).set("key", b"shared")
+    assert open_cache(cluster, 1, shared=True).get("key") == b"shared"
 
 
 def test_a_program_of_the_last_release_shrinks_a_namespace_to_its_capacity(one_cluster, open_cache):

@@ -9,6 +9,7 @@ import pytest
 from faults import dead, paused
 from harness import pause, wait_until
 from sharing import HeldGet, spawn_member, start_members
+from snapshots import lost_past
 from values import KIB, MIB, value_of
 
 SIZE = 40 * MIB  # far more than a connection's buffers hold, on each of two devices
@@ -145,3 +146,32 @@ def test_sharing_goes_on_without_a_device_but_a_clear_fails(members, holder, ask
         assert not hasty[1].clear()
     wait_until(asker.clear)
     assert holder.get_many(keys) == [None] * len(keys)
+
+
+def test_hints_that_a_stalled_device_missed_are_published_afterwards(members, holder, asker, open_cache):
+    hasty, keys = open_cache(members, 0, shared=True, timeout=1), [f"key-{number}" for number in range(64)]
+    shares_again(holder, asker)
+    with paused(members.devices[1]):
+        wait_until(lambda: all(hasty.set_many(dict.fromkeys(keys, b""))))
+    wait_until(lambda: asker.where_many(keys) == [0] * len(keys))
+
+
+def test_a_restored_device_does_not_undo_a_clear(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    holder = open_cache(cluster, shared=True)
+    assert holder.set("key", b"")
+    with lost_past(cluster):
+        assert holder.clear()
+    cluster.wait_attached()
+    wait_until(lambda: holder.set("after", b"") and cluster.connect(1).claim_many([8, 8]))
+    assert (holder.get("key"), open_cache(cluster, 1, shared=True).get("key")) == (None, None)
+
+
+def test_a_host_that_lacks_the_newest_device_cannot_clear(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    cache = open_cache(cluster, shared=True)
+    with paused(cluster.agents[0]):
+        cluster.tenure("device", "add", "--size", "1GiB", check=False)
+        cluster.device_daemon(1).start()
+        wait_until(lambda: not cache.clear())
+    wait_until(cache.clear)

@@ -52,6 +52,17 @@ std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions&
   }
 }
 
+// Asking also makes the keeper listen, so that it can take a drained host's values.
+void require_sharing_keeper(cache::HostAccess& host, const CacheOptions& options) {
+  const std::shared_ptr<const cache::Index> index = host.view().index;
+  const bool could_share = !index || index->header().can_share != 0;  // it may stop just after its answer
+  if (ask_stats(host, options) && !could_share && index->header().can_share == 0) {
+    Error(Failure::kUnavailable,
+          "the cache's keeper is too old to share: upgrade it, and restart it with SIGTERM")
+        .raise();
+  }
+}
+
 // One process's part in a Cache. A forked child needs one of its own.
 struct Membership {
   Membership(const CacheOptions& given, Duration patience)
@@ -121,7 +132,9 @@ struct Cache::Parts {
 Cache::Cache(const CacheOptions& options) {
   cache::Call::run(options, [&] {
     parts_ = std::make_unique<Parts>(options);
-    if (parts_->shared) parts_->shared->open(parts_->host());
+    if (!parts_->shared) return;
+    parts_->shared->open(parts_->host());
+    require_sharing_keeper(parts_->host(), parts_->options);
   });
 }
 

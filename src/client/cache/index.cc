@@ -198,7 +198,8 @@ uint32_t Index::checksum(EntryId id) const {
        {value.hash[0].load(), value.hash[1].load(), raw(value.space.load()), value.size.load()})
     add(word);
   for_each_piece(value, [&](ValuePiece piece) {
-    for (const uint64_t word : {piece.place(), piece.length(), permit(piece.block()).block.load()}) add(word);
+    for (const uint64_t word : {piece.place(), piece.length(), permit(piece.block()).first_block()})
+      add(word);
   });
   return static_cast<uint32_t>(sum) | 1;
 }
@@ -217,7 +218,7 @@ std::optional<Location> Index::locate(EntryRef ref) const {
     if (!ref.is_current(value.state)) return;
     const SharedPermit& shared = permit(piece.block());
     location.runs.push_back(
-        {{shared.block, shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
+        {{shared.block(), shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
   });
   const bool finished = (value.state & state::kWriting) == 0;
   const bool sound = whole && is_intact(ref.id()) && !(finished && is_unfinished(ref.id()));

@@ -153,9 +153,15 @@ std::optional<BlockId> IndexEditor::add_block() {
 
 void IndexEditor::set_permit(BlockId id, const Permit& permit) {
   SharedPermit& shared = index_.permit(id);
-  shared.block = permit.block;
+  if (shared.block() != permit.block) shared.numbers = permit.block;  // a hand-over keeps both
   shared.word = permit.word;
   shared.era = Era{permit.era};
+}
+
+void IndexEditor::move_block(BlockId id, const Permit& copy) {
+  SharedPermit& shared = index_.permit(id);
+  shared.numbers = (shared.first_block() ^ copy.block) << 32 | copy.block;
+  set_permit(id, copy);
 }
 
 void IndexEditor::check_file() const {

@@ -27,6 +27,8 @@ class IndexEditor {
   // A new place in the table of blocks, or nothing if there is no room.
   std::optional<BlockId> add_block();
   void set_permit(BlockId id, const Permit& permit);
+  // A user that reads some of each permit is rejected, and looks again.
+  void move_block(BlockId id, const Permit& copy);
 
   // Throws as expect_sound() does if the file has been cut, retired or written over.
   void check_file() const;

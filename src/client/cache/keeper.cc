@@ -101,32 +101,35 @@ class Keeper {
  public:
   Keeper(const Path& agent_socket, Worker& worker, bool damaged)
       : agent_socket_(agent_socket),
-        worker_(worker),
         index_(open_index(agent_socket, damaged)),
         index_file_(keeper_file(agent_socket, "index")),
         holder_(worker, *index_),
         store_(*index_, holder_, holder_.take_over()),
-        upkeep_(loop_, worker, *index_, holder_, store_) {
+        lender_(agent_socket, worker, *index_, store_.loans()),
+        upkeep_(loop_, worker, *index_, holder_, store_, lender_) {
     spdlog::info("serving head {} at {}, with {} values", worker.head(), socket_path().string(),
                  store_.values());
   }
 
   // `service_lock` is for a keeper that was started on demand.
   void serve(const Fd* service_lock) {
+    index_->header().can_share = 1;
     Fd listener = net::listen_unix(socket_path(), 0600);
     share_like(agent_socket_, socket_path());
     const WatchedFile socket_file(socket_path());
     bool removed = false;
     {
-      Lender lender(worker_, *index_, store_.loans());
-      if (store_.has_shared_values()) lender.start();
-      Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_, lender);
+      if (store_.has_shared_values()) lender_.start();
+      Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_, lender_);
       bool stopped = false;
       const Fd signals = net::stop_signal_fd();
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
       for (Instant needed = loop_.now(); !stopped && !removed;) {
         for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
-          const Instant wake = sessions.serve_waiting() ? loop_.now() + kRetryRoomAfter : tick;
+          const bool waits = sessions.serve_waiting();
+          const bool drains = upkeep_.drain_some();
+          if (drains) sessions.tend();  // a block is moved once its writers have finished
+          const Instant wake = waits || drains ? loop_.now() + kRetryRoomAfter : tick;
           const bool busy = store_.collect_some_erased() || sessions.polls();
           loop_.turn(busy ? loop_.now() : wake);
         }
@@ -142,6 +145,8 @@ class Keeper {
       socket_file.remove();
       sessions.close();
     }
+    lender_.stop();
+    index_->header().can_share = 0;
     store_.close();
     if (!removed && store_.values() > 0 && holder_.hand_over()) return;
     index_->retire();
@@ -152,12 +157,12 @@ class Keeper {
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
   const Path agent_socket_;
-  Worker& worker_;
   net::Loop loop_;
   const std::unique_ptr<Index> index_;
   const WatchedFile index_file_;
   BlockHolder holder_;
   Store store_;
+  Lender lender_;
   Upkeep upkeep_;
 };
 

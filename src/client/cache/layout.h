@@ -128,7 +128,14 @@ struct PieceLink {
 static_assert(sizeof(PieceLink) == 16);
 
 struct SharedPermit {
-  std::atomic<uint64_t> block;
+  PoolBlock block() const { return static_cast<uint32_t>(numbers); }
+  // Its number before any move. Entries' checksums cover this one, so that a move changes none.
+  PoolBlock first_block() const {
+    const uint64_t both = numbers;
+    return static_cast<uint32_t>(both ^ both >> 32);
+  }
+
+  std::atomic<uint64_t> numbers;
   std::atomic<uint64_t> word;
   std::atomic<Era> era;
 };
@@ -165,10 +172,12 @@ struct IndexHeader {
   EntryId unused_entries;
   LinkId unused_links;
   uint64_t evictions;
-  std::atomic<uint64_t> sealed;  // every entry has a checksum. A keeper of 0.4.0 clears it as it stops
-  uint64_t unused;               // and writes this
+  std::atomic<uint64_t> sealed;     // every entry has a checksum. A keeper of 0.4.0 clears it as it stops
+  uint64_t unused;                  // and writes this
+  std::atomic<uint64_t> can_share;  // the keeper that serves does
 
   alignas(64) std::atomic<uint32_t> any_erased;
+  std::atomic<uint64_t> lacking_hints;  // a bit for each device that a set could not give one
   // Hints, by which the keeper finds the entries that users have made invalid.
   alignas(64) std::array<std::atomic<uint64_t>, kMaxEntries / kChunkEntries / 64> erased;
   std::array<GetCounts, 64> gets;  // by core, so that readers share no cache line

@@ -255,7 +255,8 @@ tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_rel
     if (listener == nullptr) return worker->on_release_request(nullptr);
     worker->on_release_request([=](const tenure::ReleaseRequest& asked) {
       const tenure_release_request request{asked.amount,      asked.blocks.data(), asked.blocks.size(),
-                                           asked.tag.c_str(), asked.to_defragment, asked.shortage};
+                                           asked.tag.c_str(), asked.to_defragment, asked.shortage,
+                                           asked.drain};
       listener(&request, context);
     });
   });

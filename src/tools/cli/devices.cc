@@ -10,6 +10,7 @@
 #include "core/config/runtime_folder.h"
 #include "tools/cli/change.h"
 #include "tools/cli/command.h"
+#include "tools/cli/progress.h"
 
 namespace tenure::cli {
 namespace {
@@ -140,8 +141,10 @@ int drain(const Common& common, const DeviceFlags& flags) {
   device.stop_asking();  // a head has room for only a few requests
   // New memory that still waits for the policy does not drain yet, but grants nothing.
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
+  DrainProgress progress(common);
   poll_until(flags.wait, kLookAgain, [&] {
     heads = device.look();
+    if (heads.ok()) progress.note(heads.held());
     if (grants() && !device.status().policy.drains(device.index())) return true;
     device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
     if (!heads.ok() || heads.held() > 0) return false;

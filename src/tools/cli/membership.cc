@@ -12,6 +12,7 @@
 #include "tools/cli/change.h"
 #include "tools/cli/command.h"
 #include "tools/cli/options.h"
+#include "tools/cli/progress.h"
 
 namespace tenure::cli {
 namespace {
@@ -215,8 +216,10 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   const HostConfig& host = config.host(flags.host);
   HostOnPool member(config, host.head);
   member.set_drained(true);
+  DrainProgress progress(common);
   poll_until(flags.wait.value_or(60s), 100ms, [&] {
     member.look();
+    progress.note(member.held());
     if (member.all_reached() && has_policy(member.status()) && !member.policy().drained()) {
       throw std::runtime_error(fmt::format("{} may claim again: its drain was ended meanwhile", host.name));
     }

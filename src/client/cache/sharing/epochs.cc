@@ -9,7 +9,7 @@ constexpr int kAttempts = 64;  // each lost race is another's progress
 
 Epochs::Epochs(Lines& lines, NamespaceId space, std::optional<size_t> other) : lines_(lines), space_(space) {
   const DeviceSet prompt = lines.prompt();
-  DeviceSet asked;
+  DeviceSet asked = ~lines.compared(space);
   if (prompt.any()) asked.set(*members(prompt).begin());
   if (other) asked.set(*other);
   ask(asked & prompt);
@@ -25,6 +25,18 @@ void Epochs::ask(DeviceSet devices) {
     lines_.send(device, Op::kLoad, bytes_of(range), this, [this, device](const ReplyView& reply) {
       if (reply.payload.size() == sizeof(ClearEpoch)) seen_[device] = read_as<ClearEpoch>(reply.payload);
       latest_ = std::max(latest_, reply.now);
+    });
+  }
+}
+
+// The host's cluster.toml may lack the newest.
+void Epochs::count_devices() {
+  constexpr uint64_t kOffset = offsetof(ControlHeader, managers) + ControlHeader::kSplit * sizeof(Setting);
+  for (const size_t device : members(lines_.prompt())) {
+    const Range range{lines_.layout(device).header.start + kOffset, sizeof(Setting)};
+    lines_.send(device, Op::kLoad, bytes_of(range), this, [this](const ReplyView& reply) {
+      for (const Setting count : read_all<Setting>(reply.payload))
+        most_devices_ = std::max<size_t>(most_devices_, count.value());
     });
   }
 }
@@ -65,10 +77,16 @@ bool Epochs::all_have(ClearEpoch epoch) const {
   return std::ranges::all_of(seen_, [epoch](const auto& seen) { return seen.second >= epoch; });
 }
 
-std::optional<ClearEpoch> Epochs::present(ClearEpoch last_seen) {
+std::optional<ClearEpoch> Epochs::present() {
+  const std::optional<ClearEpoch> epoch = agree();
+  for (const auto& [device, seen] : seen_) lines_.compared(space_)[device] = epoch && all_have(*epoch);
+  return epoch;
+}
+
+std::optional<ClearEpoch> Epochs::agree() {
   const auto knows_none = [this] { return highest() == ClearEpoch{}; };
   lines_.wait();
-  if (!knows_none() && all_have(std::max(highest(), last_seen))) return highest();
+  if (!knows_none() && all_have(highest())) return highest();
   ask(lines_.prompt());
   lines_.wait([this] { return seen_.empty(); });
   if (knows_none() && !seen_.empty()) {
@@ -85,9 +103,10 @@ std::optional<ClearEpoch> Epochs::raise() {
   const auto all_answer = [this] {
     lines_.forget(this);
     seen_.clear();
+    count_devices();
     ask(lines_.prompt());
     lines_.wait([] { return true; });
-    return !seen_.empty() && seen_.size() == lines_.in_pool().count();
+    return most_devices_ <= lines_.devices() && !seen_.empty() && seen_.size() == lines_.in_pool().count();
   };
   lines_.wait([] { return true; });  // for those that are still being dialled
   const bool heard_all = all_answer();

@@ -2,7 +2,8 @@
 // rules.
 //
 // What always holds, once a clear has succeeded: each device has no epoch, or one that no key was hashed
-// with before that clear began. So any one device's answer will do.
+// with before that clear began. So any one device's answer will do. A device that is restored breaks that
+// rule, and its connections too, so all are asked once after any connection has opened.
 #pragma once
 
 #include <map>
@@ -19,15 +20,16 @@ class Epochs {
   Epochs(const Epochs&) = delete;
   ~Epochs() { lines_.forget(this); }
 
-  // Waits, and tells the devices that are behind. Nothing if no device answers. One that has less than
-  // `last_seen` may have been restored, so the others are asked.
-  std::optional<ClearEpoch> present(ClearEpoch last_seen);
+  // Waits, and tells the devices that are behind. Nothing if no device answers.
+  std::optional<ClearEpoch> present();
   // Begins a new one. Nothing unless every device has it.
   std::optional<ClearEpoch> raise();
 
  private:
+  std::optional<ClearEpoch> agree();
   Address address_on(size_t device) const;
   void ask(DeviceSet devices);
+  void count_devices();
   void offer(size_t device, ClearEpoch epoch);
   void spread(ClearEpoch epoch, bool needed);
   ClearEpoch highest() const;
@@ -37,6 +39,7 @@ class Epochs {
   Lines& lines_;
   const NamespaceId space_;
   std::map<size_t, ClearEpoch> seen_;  // by device
+  size_t most_devices_ = 0;            // that any says the pool has had
   DeviceTime latest_{};
 };
 

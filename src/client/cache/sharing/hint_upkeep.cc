@@ -18,6 +18,7 @@ bool HintUpkeep::step() {
     all_doubted_at_ = now;
   }
   if (refreshing_.none()) {
+    doubted_ |= index_.header().lacking_hints.exchange(0);
     refreshing_ = doubted_ & lines_.prompt();
     doubted_ &= ~refreshing_;
     next_ = EntryId{1};
@@ -53,10 +54,9 @@ void HintUpkeep::refresh_some() {
   lines_.wait();
   std::vector<size_t> own;
   for (size_t at = 0; at < hashes.size(); ++at) {
-    if (!hints.is_loaded(at)) doubt(hints.device(at));
     if (hints.holder(at).value_or(lines_.head()) == lines_.head() && has(hashes[at])) own.push_back(at);
   }
-  hints.publish(std::move(own));
+  doubted_ |= hints.publish(std::move(own));
   if (raw(next_) >= index_.entries_used()) refreshing_.reset();
 }
 

@@ -81,7 +81,8 @@ std::optional<Head> Hints::holder(size_t key) const {
   return hint.is_for(keys_[key].hash) ? std::optional(hint.head()) : std::nullopt;
 }
 
-void Hints::publish(std::vector<size_t> keys) {
+DeviceSet Hints::publish(std::vector<size_t> keys) {
+  for (const size_t key : keys) ++unpublished_[device(key)];
   std::erase_if(keys, [this](size_t key) { return !is_loaded(key); });
   for (int attempts = 0; attempts < kAttempts && !keys.empty(); ++attempts) {
     in_requests(keys, [this](size_t device, const std::vector<size_t>& group) {
@@ -91,10 +92,12 @@ void Hints::publish(std::vector<size_t> keys) {
         cases.push_back(
             key.change_to(key.bucket[key.place()].followed_by(key.hash, lines_.head(), key.loaded_at)));
       }
-      lines_.send(device, Op::kCas, bytes_of_all(cases), this, [this, group](const ReplyView& reply) {
+      lines_.send(device, Op::kCas, bytes_of_all(cases), this, [this, group, device](const ReplyView& reply) {
+        if (reply.status == Status::kOk) unpublished_[device] -= group.size();
         for (const Miss& miss : read_all<Miss>(reply.payload)) {
           if (miss.status != Status::kMismatch || miss.index >= group.size()) continue;
           Key& key = keys_[outraced_.emplace_back(group[miss.index])];
+          ++unpublished_[device];
           key.bucket[key.place()] = CacheHint(miss.seen);
         }
       });
@@ -102,6 +105,9 @@ void Hints::publish(std::vector<size_t> keys) {
     lines_.wait();
     keys = std::exchange(outraced_, {});
   }
+  DeviceSet lacking;
+  for (const size_t device : members(lines_.in_pool())) lacking[device] = unpublished_[device] > 0;
+  return lacking;
 }
 
 void Hints::clear(std::span<const size_t> keys) {

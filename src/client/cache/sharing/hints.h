@@ -21,8 +21,8 @@ class Hints {
   bool is_loaded(size_t key) const { return keys_[key].loaded_at != DeviceTime(); }
   std::optional<Head> holder(size_t key) const;
 
-  // Makes the hints of those keys name this host, and waits for that.
-  void publish(std::vector<size_t> keys);
+  // Makes the hints of those keys name this host, and waits for that. Returns the devices that may lack some.
+  DeviceSet publish(std::vector<size_t> keys);
   // Clears them, unless they have changed since they were loaded. It does not wait.
   void clear(std::span<const size_t> keys);
 
@@ -45,7 +45,8 @@ class Hints {
 
   Lines& lines_;
   std::vector<Key> keys_;
-  std::vector<size_t> outraced_;  // in publishing
+  std::vector<size_t> outraced_;  // these two are for publishing
+  std::array<size_t, kMaxDevices> unpublished_{};
 };
 
 }  // namespace tenure::cache

@@ -15,8 +15,8 @@ class Inquiry : private Lines::Reader {
     lines_.forget(this);
   }
 
-  void run(Switchboard& board) {
-    for (const auto& [holder, keys] : by_holder()) {
+  void run(Switchboard& board, std::optional<Head> known_holder) {
+    for (const auto& [holder, keys] : by_holder(known_holder)) {
       if (board.shuns(holder)) continue;
       for (size_t first = 0; first < keys.size(); first += kMostAsked)
         ask(holder, std::span(keys).subspan(first, std::min(kMostAsked, keys.size() - first)));
@@ -27,7 +27,8 @@ class Inquiry : private Lines::Reader {
       if (devices_are_prompt && !lines_.is_interrupted()) board.shun(silent);
     }
     for (size_t at = 0; at < keys_.size(); ++at) {
-      if (keys_[at].finding == Finding::kAbsent && other_holder(at)) wrong_hints_.push_back(at);
+      if (keys_[at].finding == Finding::kAbsent && other_holder(at) && !known_holder)
+        wrong_hints_.push_back(at);
       const bool may_exist = other_holder(at) || !hints_.is_loaded(at);
       if (!keys_[at].finding) keys_[at].finding = may_exist ? Finding::kOutOfReach : Finding::kAbsent;
     }
@@ -41,12 +42,12 @@ class Inquiry : private Lines::Reader {
   }
 
   // A prompt's pages are set together, so a key that has lost its hint is likely to lie with its neighbour.
-  std::map<Head, std::vector<Sought*>> by_holder() const {
+  std::map<Head, std::vector<Sought*>> by_holder(std::optional<Head> known) const {
     std::map<Head, std::vector<Sought*>> groups;
-    std::optional<Head> neighbours;
+    std::optional<Head> neighbours = known;
     for (size_t at = 0; at < keys_.size() && !neighbours; ++at) neighbours = other_holder(at);
     for (size_t at = 0; at < keys_.size() && neighbours; ++at) {
-      const Head holder = other_holder(at).value_or(*neighbours);
+      const Head holder = known.value_or(other_holder(at).value_or(*neighbours));
       groups[holder].push_back(&keys_[at]);
       neighbours = holder;
     }
@@ -94,8 +95,9 @@ class Inquiry : private Lines::Reader {
 
 }  // namespace
 
-void inquire(Lines& lines, Switchboard& board, Hints& hints, Errand errand, std::span<Sought> keys) {
-  if (!keys.empty()) Inquiry(lines, hints, errand, keys).run(board);
+void inquire(Lines& lines, Switchboard& board, Hints& hints, Errand errand, std::span<Sought> keys,
+             std::optional<Head> known_holder) {
+  if (!keys.empty()) Inquiry(lines, hints, errand, keys).run(board, known_holder);
 }
 
 }  // namespace tenure::cache

@@ -7,7 +7,8 @@
 
 namespace tenure::cache {
 
-// Gives each key a finding, and clears the hints that prove wrong. REQUIRES: the hints are for these keys.
-void inquire(Lines& lines, Switchboard& board, Hints& hints, Errand errand, std::span<Sought> keys);
+// Gives each key a finding, and clears the hints that prove wrong. REQUIRES: the first hints are these keys'.
+void inquire(Lines& lines, Switchboard& board, Hints& hints, Errand errand, std::span<Sought> keys,
+             std::optional<Head> known_holder = {});
 
 }  // namespace tenure::cache

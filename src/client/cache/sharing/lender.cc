@@ -5,6 +5,8 @@
 #include <sys/eventfd.h>
 
 #include "client/cache/sharing/answer_writer.h"
+#include "client/cache/sharing/bequest.h"
+#include "client/cache/sharing/heir.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
 namespace tenure::cache {
@@ -18,15 +20,19 @@ constexpr Duration kProbeEvery = 2s;
 
 class Desk : private Lines::Reader {
  public:
-  Desk(Worker& worker, const Index& index, Loans& loans)
-      : index_(index), loans_(loans), lines_(worker, std::nullopt), hints_(lines_, index, loans) {
+  Desk(const std::filesystem::path& agent_socket, Worker& worker, const Index& index, Loans& loans)
+      : index_(index),
+        loans_(loans),
+        lines_(worker, std::nullopt),
+        hints_(lines_, index, loans),
+        heir_(agent_socket, worker, index) {
     lines_.set_reader(this);
     loans_.on_want([this] { ring(); });
   }
   Desk(const Desk&) = delete;
   ~Desk() override { loans_.on_want(nullptr); }
 
-  void serve(const std::stop_token& stop, std::atomic<bool>& listens) {
+  void serve(const std::stop_token& stop, std::atomic<bool>& listens, std::atomic<bool>& bequeathing) {
     const std::stop_callback wake(stop, [this] { ring(); });
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
@@ -35,6 +41,10 @@ class Desk : private Lines::Reader {
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
         for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
+      }
+      if (bequeathing && !(bequest_ ? *bequest_ : bequest_.emplace(lines_, index_)).step()) {
+        bequest_.reset();
+        bequeathing = false;
       }
       const Duration rest = hints_.step() ? kRestBetweenBatches : kRest;
       for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) loop.turn(end);
@@ -62,7 +72,14 @@ class Desk : private Lines::Reader {
   void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) override {
     if (delivery.part == Delivery::Part::kEnded) {
       for (const uint64_t number : read_all<uint64_t>(bytes)) sent_.erase(number);
-    } else if (delivery.part == Delivery::Part::kNote && delivery.from.box != kKeepersBox) {
+    }
+    if (delivery.part != Delivery::Part::kNote || bytes.size() < sizeof(Ask)) return;
+    const Errand errand = read_as<Ask>(bytes).errand;
+    if (errand == Errand::kInherit) {
+      if (!bequest_) heir_.offer(delivery, bytes.subspan(sizeof(Ask)));
+    } else if (errand == Errand::kReceipt && bequest_) {
+      bequest_->take_receipt(delivery, bytes.subspan(sizeof(Ask)));
+    } else if (delivery.from.box != kKeepersBox) {
       answer(device, delivery, bytes);
     }
   }
@@ -105,6 +122,8 @@ class Desk : private Lines::Reader {
   Loans& loans_;
   Lines lines_;
   HintUpkeep hints_;
+  Heir heir_;
+  std::optional<Bequest> bequest_;
   const Fd bell_ = make_eventfd();
   const std::unique_ptr<net::Loop::Watch> watch_ =
       lines_.loop().watch(bell_.get(), [this] { recall_wanted(); });
@@ -128,10 +147,12 @@ void Lender::run(const std::stop_token& stop) {
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
-      (desk ? *desk : desk.emplace(worker_, index_, loans_)).serve(stop, listens_);
+      (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_))
+          .serve(stop, listens_, bequeathing_);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());
       listens_ = true;
+      bequeathing_ = false;
       std::this_thread::sleep_for(kPatience);
     }
   }

@@ -12,6 +12,8 @@ constexpr Duration kDialAgainAfter = 20ms;
 constexpr Duration kAskAgainAfter = 2s;  // a denial, since each is logged
 constexpr Duration kDeadAfter = 5s;
 constexpr Duration kLongestTurn = 20ms;
+// A caller polls for so long after bytes have moved, or the device would have to wake it for every piece.
+constexpr Duration kPollFor = 200us;
 constexpr int kTripsOfPatience = 4;
 
 }  // namespace
@@ -120,6 +122,7 @@ class Lines::Line : private Link::Observer {
     }
     obstacle_ = Status::kOk;
     if (awaited.handler) awaited.handler(reply);
+    if (awaited.owner == this) all_.compared_.clear();
     const bool has_listened = reply.status == Status::kOk || reply.status == Status::kDenied;
     if (awaited.owner == this && has_listened && all_.reader_ != nullptr)
       all_.reader_->on_fresh_start(device_);
@@ -228,6 +231,12 @@ std::optional<std::string> Lines::refusal() const {
   return std::nullopt;
 }
 
+DeviceSet& Lines::compared(NamespaceId space) {
+  constexpr size_t kMostRemembered = 4096;
+  if (compared_.size() > kMostRemembered) compared_.clear();
+  return compared_[space];
+}
+
 void Lines::send(size_t device, Op op, ByteView payload, const void* owner, Handler handler) {
   lines_[device]->send(op, payload, owner, std::move(handler));
 }
@@ -242,7 +251,9 @@ Duration Lines::patience() const {
 
 void Lines::turn(Instant until) {
   const Instant now = loop_.now();
-  loop_.turn(std::min(until, now + kLongestTurn));
+  const bool polls = seat_ && now < std::min(until, moved_at_ + kPollFor) && spinner_.allowed(now);
+  if (polls) moved_at_ > looked_at_ ? spinner_.reset(now) : spinner_.pause(now);
+  loop_.turn(polls ? now : std::min(until, now + kLongestTurn));
   for (const auto& line : lines_) line->note_part_of_frame(now);
   looked_at_ = now;
   if (now < asked_at_ + kInterruptCheck) return;

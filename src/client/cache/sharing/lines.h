@@ -3,10 +3,12 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "client/cache/keeper_link.h"
 #include "client/worker/device_set.h"
 #include "core/net/loop.h"
+#include "core/net/spinner.h"
 #include "core/protocol/grant.h"
 #include "core/protocol/layout.h"
 #include "core/protocol/letters.h"
@@ -49,6 +51,7 @@ class Lines {
   void set_reader(Reader* reader) { reader_ = reader; }
 
   Head head() const { return grant_.head; }
+  size_t devices() const { return lines_.size(); }  // with those that have been removed
   DeviceSet in_pool() const { return in_pool_; }
   DeviceSet prompt() const;  // where it listens, and no reply is overdue
   const Layout& layout(size_t device) const;
@@ -57,6 +60,9 @@ class Lines {
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.
   std::optional<std::string> refusal() const;
+
+  // The devices whose epochs for that namespace have been compared since the last connection opened.
+  DeviceSet& compared(NamespaceId space);
 
   // The handler runs in a later turn, unless the connection breaks or its `owner` is forgotten first.
   void send(size_t device, Op op, ByteView payload, const void* owner = nullptr, Handler handler = nullptr);
@@ -79,10 +85,12 @@ class Lines {
   Worker& worker_;
   const std::optional<unsigned> seat_;
   net::Loop loop_;
+  net::Spinner spinner_;
   Grant grant_;
   DeviceSet in_pool_;
   Instant granted_at_{};
   std::vector<std::unique_ptr<Line>> lines_;  // by device
+  std::map<NamespaceId, DeviceSet> compared_;
   Reader* reader_ = nullptr;
   Waits waits_;
   Instant began_{};

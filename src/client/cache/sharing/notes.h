@@ -8,9 +8,16 @@ namespace tenure::cache {
 
 inline constexpr size_t kMostAsked = 256;  // keys in one letter
 
-enum class Errand : uint64_t { kFind = 1, kTouch, kGet, kErase };
+enum class Errand : uint64_t {
+  kFind = 1,
+  kTouch,
+  kGet,
+  kErase,
+  kInherit,  // Heirlooms follow
+  kReceipt,  // its answer. The places of those that were declined follow, as uint32_t
+};
 
-// To a keeper. AskedKeys follow.
+// To a keeper. AskedKeys follow, as a rule.
 struct Ask {
   Errand errand{};
   uint64_t devices = 0;  // a bit for each at which the asker listens
@@ -23,6 +30,13 @@ struct AskedKey {
   uint64_t most = 0;
 
   bool takes(uint64_t size) const { return size >= least && size <= most; }
+};
+
+struct Heirloom {
+  KeyHash hash{};
+  NamespaceId space{};
+  uint64_t size = 0;
+  Duration idle{};  // since its last use
 };
 
 enum class Finding : uint32_t {

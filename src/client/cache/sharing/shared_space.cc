@@ -108,7 +108,7 @@ void SharedSpace::with_lines(HostAccess& host, const std::function<void(Lines&)>
 void SharedSpace::open(HostAccess& host) {
   with_lines(host, [this](Lines& lines) {
     if (const std::optional<std::string> why = lines.refusal()) Error(Failure::kUnavailable, *why).raise();
-    last_epoch_ = Epochs(lines, id_).present({}).value_or(ClearEpoch{});
+    last_epoch_ = Epochs(lines, id_).present().value_or(ClearEpoch{});
   });
 }
 
@@ -123,12 +123,13 @@ size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Hinted hinted, const
       const ClearEpoch epoch = confirmed.value_or(last_epoch_);
       Batch batch(lines, host, KeyNames(options_, epoch), keys, done, hinted, options_.timeout / 2);
       std::optional<Epochs> epochs;
-      if (!confirmed)
+      if (!confirmed) {
         epochs.emplace(lines, id_,
                        batch.hashes.empty() ? std::nullopt : std::optional(batch.hints.device(0)));
+      }
       lines.loop().flush();
       if (meanwhile) meanwhile(batch);
-      if (epochs) confirmed = epochs->present(epoch);
+      if (epochs) confirmed = epochs->present();
       if (!confirmed) return;
       if (confirmed != epoch) {
         last_epoch_ = *confirmed;
@@ -150,7 +151,8 @@ void SharedSpace::set(HostAccess& host, std::span<CacheSet> items) {
     for (size_t at = 0; at < batch.count; ++at) {
       if (items[batch.first + at].stored) stored.push_back(at);
     }
-    batch.hints.publish(std::move(stored));
+    const DeviceSet lacking = batch.hints.publish(std::move(stored));
+    if (lacking.any() && batch.view.index) batch.view.index->header().lacking_hints |= lacking.to_ullong();
   });
 }
 

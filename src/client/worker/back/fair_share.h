@@ -28,6 +28,7 @@ class FairShare {
   // How many blocks the worker may still claim, for a claim of that size. Negative while it owes.
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
   bool is_managed() const { return figures() != nullptr; }
+  bool is_drained() const { return is_bound_by_quota() && figures_->quota == 0; }
   bool is_bound_by_quota() const { return limit() && figures_->cause == Figures::Cause::kQuota; }
   bool is_owed_much() const { return limit().value_or(0) > held() + held() / 16; }
 

@@ -268,7 +268,10 @@ void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listene
 
 void ExtentCalls::ask_for_dues(BlockCount idle) {
   const Dues dues = listener_ && !closed_ ? room_.debt().take_dues(idle) : Dues();
-  ReleaseRequest asked{.amount = dues.blocks, .to_defragment = dues.to_move, .shortage = !dues.to_move};
+  ReleaseRequest asked{.amount = dues.blocks,
+                       .to_defragment = dues.to_move,
+                       .shortage = !dues.to_move,
+                       .drain = !dues.to_move && room_.share().is_drained()};
   if (dues.device && dues.blocks > 0) {
     for (const Handle& handle : ledger_.handles()) {
       if (asked.blocks.size() == dues.blocks) break;

@@ -50,8 +50,10 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
                          uint64_t& newest) {
   const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
   const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
-  ReleaseRequest asked{.tag = std::string(request.tag.view()),
-                       .to_defragment = request.wish == Wish::kDefragment};
+  ReleaseRequest asked{
+      .tag = std::string(request.tag.view()),
+      .to_defragment = request.wish == Wish::kDefragment,
+      .drain = request.wish == Wish::kRange && request.count == tenancy.session.layout().blocks};
   const auto ask_for = [&](const TableEntry& entry, auto&... /*part*/) {
     asked.blocks.push_back(tenancy.session.pool_block(entry.block));
   };

@@ -1,0 +1,105 @@
+#include "client/cache/relocation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/base/bytes.h"
+
+namespace tenure::cache {
+namespace {
+
+// A frozen block takes no values, so a full cache would evict in vain if many were.
+constexpr BlockCount kMostAtOnce = 16;
+constexpr BlockCount kMostFrozen = 128;  // one part in so many
+constexpr Duration kWritersFinishWithin = 5s;
+constexpr Duration kCopyTimeout = 5s;
+// In which a quota's parts move between devices, or other hosts make room.
+constexpr Duration kRoomComesWithin = 2s;
+constexpr Duration kTryAgainAfter = 100ms;
+
+}  // namespace
+
+void Relocation::add(std::span<const BlockId> ids) {
+  if (waiting_.empty()) moved_at_ = Instant::clock::now();
+  for (const BlockId id : ids) waiting_.push_back({id, holder_.permit(id)});
+}
+
+bool Relocation::step() {
+  if (copying_.valid()) {
+    if (copying_.wait_for(0s) == std::future_status::timeout) return true;
+    finish(copying_.get());
+  }
+  if (waiting_.empty() && frozen_.empty()) return false;
+  const Instant now = Instant::clock::now();
+  if (frozen_.empty() && now >= try_again_at_) {
+    frozen_at_ = now;
+    const BlockCount most = std::clamp<BlockCount>(store_.block_count() / kMostFrozen, 1, kMostAtOnce);
+    for (; frozen_.size() < most && !waiting_.empty(); waiting_.pop_back()) {
+      if (still_holds(waiting_.back()) && store_.freeze(waiting_.back().id))
+        frozen_.push_back(std::move(waiting_.back()));
+    }
+  }
+  std::erase_if(frozen_, [this](const Move& move) { return !still_holds(move); });
+  std::vector<BlockId> written_to;
+  for (const Move& move : frozen_) {
+    if (store_.has_writers(move.id)) written_to.push_back(move.id);
+  }
+  if (written_to.empty() && !frozen_.empty()) {
+    copying_ = std::async(copy, std::ref(worker_), std::exchange(frozen_, {}));
+  } else if (!written_to.empty() && now > frozen_at_ + kWritersFinishWithin) {
+    store_.evict_blocks(written_to);
+    moved_at_ = now;
+  }
+  return true;
+}
+
+// On a thread of its own.
+Relocation::Moves Relocation::copy(Worker& worker, Moves moves) {
+  try {
+    Bytes bytes(kBlockBytes);
+    auto next = moves.begin();
+    for (Result<Claim>& claim : worker.claim_many(std::vector<ClaimRequest>(moves.size()), kCopyTimeout)) {
+      if (!claim.ok() || claim.value().permit(0).era == next->from.era) continue;
+      worker.load(next->from, 0, bytes, kCopyTimeout);
+      claim.value().write(0, bytes, kCopyTimeout);
+      next++->copy = std::move(claim.value());
+    }
+  } catch (const std::exception& error) {
+    spdlog::info("cannot move a block: {}", error.what());
+  }
+  return moves;
+}
+
+void Relocation::finish(Moves moves) {
+  const Instant now = Instant::clock::now();
+  const bool found_room = moves.front().copy.has_value();
+  for (Move& move : std::views::reverse(moves)) {
+    if (!still_holds(move)) continue;
+    std::optional<Claim> claim = std::exchange(move.copy, std::nullopt);
+    if (store_.thaw(move.id) && claim) {
+      store_.note_move(move.id, holder_.replace(move.id, std::move(*claim)));
+    } else {
+      waiting_.push_back(std::move(move));
+    }
+  }
+  holder_.release_replaced();
+  if (found_room) {
+    moved_at_ = now;
+    next_eviction_ = 1;
+    return;
+  }
+  try_again_at_ = now + kTryAgainAfter;
+  if (now > moved_at_ + kRoomComesWithin) evict_coldest();
+}
+
+// A few at first, since under a quota that makes the room for all the rest to move.
+void Relocation::evict_coldest() {
+  std::set<BlockId> ids;
+  for (; ids.size() < next_eviction_ && !waiting_.empty(); waiting_.pop_front()) {
+    if (still_holds(waiting_.front())) ids.insert(waiting_.front().id);
+  }
+  next_eviction_ = waiting_.empty() ? 1 : 4 * next_eviction_;
+  spdlog::info("giving back {} blocks, for which the other devices have no room", ids.size());
+  store_.evict_blocks(std::vector(ids.begin(), ids.end()));
+}
+
+}  // namespace tenure::cache

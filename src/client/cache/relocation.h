@@ -1,0 +1,49 @@
+// Moves the cache's blocks off a device that is being drained, the most recently used first.
+//
+// A block is copied whole, and its place in the index then names the copy. No entry changes, so a move races
+// with no set, delete or clear.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "client/cache/block_holder.h"
+
+namespace tenure::cache {
+
+class Relocation {
+ public:
+  Relocation(Worker& worker, BlockHolder& holder, Store& store)
+      : worker_(worker), holder_(holder), store_(store) {}
+
+  // REQUIRES: the coldest come first.
+  void add(std::span<const BlockId> ids);
+  // It never waits. True while there is more to do. Blocks for which there is no room are evicted.
+  bool step();
+
+ private:
+  struct Move {
+    BlockId id{};
+    Permit from;
+    std::optional<Claim> copy;
+  };
+  using Moves = std::vector<Move>;
+
+  static Moves copy(Worker& worker, Moves moves);
+  bool still_holds(const Move& move) const { return store_.holds(move.id, move.from); }
+  void finish(Moves moves);
+  void evict_coldest();
+
+  Worker& worker_;
+  BlockHolder& holder_;
+  Store& store_;
+  std::deque<Move> waiting_;  // the coldest first
+  Moves frozen_;              // until their writers have finished
+  Instant frozen_at_{};
+  std::future<Moves> copying_;
+  Instant moved_at_{};
+  Instant try_again_at_{};
+  size_t next_eviction_ = 1;  // blocks
+};
+
+}  // namespace tenure::cache

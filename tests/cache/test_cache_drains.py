@@ -1,0 +1,120 @@
+"""Planned maintenance keeps the cached values."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import BLOCK
+from keepers import restart_keeper
+from sharing import start_members
+from values import KIB, MIB, value_of
+
+SIZES = [0, 100, 70 * KIB, 643 * KIB, 3 * MIB]
+
+
+def fill(cache, count=100):
+    values = {f"key-{number}": value_of(number, SIZES[number % len(SIZES)]) for number in range(count)}
+    assert all(cache.set_many(values))
+    return values
+
+
+def has_all(cache, values):
+    return cache.get_many(values) == [*values.values()]
+
+
+def test_a_drained_devices_values_move_and_the_next_keeper_takes_them(configure, open_cache, transport):
+    cluster = start_members(configure, hosts=2, devices=2, transport=transport)
+    private, shared = open_cache(cluster), open_cache(cluster, shared=True)
+    values = fill(private)
+    fill(shared)
+    cluster.tenure("device", "drain", 0)
+    cluster.tenure("device", "undrain", 0)
+    cluster.tenure("device", "drain", 1)
+    cluster.tenure("device", "remove", 1)
+    assert has_all(private, values) and has_all(open_cache(cluster, 1, shared=True), values)
+    assert private.stats().evictions == 0
+    restart_keeper(cluster, private)
+    assert has_all(private, values)
+    cluster.audit()
+
+
+def test_sets_and_deletes_during_drains_stand(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cache = open_cache(cluster)
+    values = fill(cache, 40)
+
+    def drain_in_turn():
+        for device in (0, 1, 0):
+            cluster.tenure("device", "drain", device)
+            cluster.tenure("device", "undrain", device)
+
+    with ThreadPoolExecutor(1) as pool:
+        drains = pool.submit(drain_in_turn)
+        for turn, key in enumerate(
+            itertools.takewhile(lambda _: not drains.done(), itertools.cycle([*values]))
+        ):
+            assert has_all(cache, {key: values[key]})
+            if turn % 7 == 0:
+                cache.delete(key)
+                values[key] = None
+            elif turn % 3 == 0:
+                values[key] = value_of(turn, SIZES[turn % len(SIZES)])
+                assert cache.set(key, values[key])
+        drains.result()
+    assert has_all(cache, values)
+
+
+def test_with_little_room_elsewhere_the_last_used_values_stay(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    cluster.tenure("device", "drain", 1)
+    cache, keys = open_cache(cluster), [*"abcdefgh"]
+    assert all(cache.set_many((key, value_of(key, BLOCK)) for key in keys))
+    cluster.tenure("device", "undrain", 1)
+    with cluster.connect(1).claim(5, wait=True, timeout=30):
+        assert all(cache.touch_many([*"beg"]))
+        assert "of 16 MiB still to go" in cluster.tenure("device", "drain", 0).stderr
+    assert [key for key in keys if cache.get(key) == value_of(key, BLOCK)] == [*"beg"]
+
+
+def test_a_host_at_its_quota_loses_little(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cache = open_cache(cluster, capacity=64 * BLOCK)
+    assert all(cache.set_many((str(number), bytes(BLOCK)) for number in range(64)))
+    cluster.tenure("quota", 0, "128MiB")
+    cluster.tenure("device", "drain", 0)
+    assert cache.stats().values >= 59
+
+
+def test_a_drained_host_passes_its_shared_values_on(configure, open_cache, transport):
+    cluster = start_members(configure, hosts=4, devices=2, transport=transport)
+    caches = [open_cache(cluster, head, shared=True) for head in range(4)]
+    cluster.tenure("host", "drain", 3)
+    private = open_cache(cluster)
+    assert private.set("private", b"value") and caches[0].set("cleared", b"value") and caches[1].clear()
+    assert caches[1].set("key-1", value_of(1, SIZES[1]))
+    values = fill(caches[0], 300)
+    for head in (0, 1):
+        cluster.tenure("host", "drain", head)
+        assert {*caches[3].where_many(key for key in values if values[key])} <= {*range(head + 1, 3)}
+        assert has_all(caches[3], values | {"cleared": None, "private": None})
+    assert private.get("private") is None
+    cluster.audit()
+
+
+def test_a_full_heir_keeps_the_values_that_were_used_last(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = open_cache(cluster, shared=True), open_cache(cluster, 1, shared=True, capacity=8 * MIB)
+    for cache, keys in [(leaver, "abcdefgh"), (heir, "ijklmnop"), (leaver, "qrs"), (heir, "tuvw")]:
+        assert all(cache.set_many((key, bytes(MIB)) for key in keys))
+    cluster.tenure("host", "drain", 0)
+    assert all(heir.exists_many([*"qrs"]))  # though eight older ones came after them
+
+
+@pytest.mark.parametrize("heads", [[0], [0, 1]])
+def test_a_drain_ends_though_no_host_is_left_to_take_the_values(configure, open_cache, heads):
+    cluster = start_members(configure, hosts=2)
+    for head in heads:
+        fill(open_cache(cluster, head, shared=True), 10)
+    with ThreadPoolExecutor() as pool:
+        assert all(pool.map(lambda head: cluster.json("host", "drain", head)["drained"], heads))
