@@ -1,0 +1,40 @@
+# Drains that keep the cache's values
+
+**A device's drain copies whole blocks. A host's drain offers its shared values to the other members.**
+
+## The problem
+
+A keeper answered every request for blocks by forgetting the values in them. Values lie across two devices, so draining one emptied most of the cache.
+
+## A device
+
+| Option | Outcome |
+|---|---|
+| The keeper gets and sets each value again, as [the trial](pool-wide-cache/trial.md) proposed | Not built. Users delete and clear without the keeper, and one that has passed the copy's place leaves it standing. A set that was reserved before the copy would lose to it |
+| Copy a block, change its permit, and seal its entries again | Not built. A reader between those steps takes the index for damaged, and raising the entries' versions would make a paused delete miss |
+| **Copy a block, and keep its first number for the checksums** | One word changes, and no entry. A library of 0.4.0 takes that word for damage, so its host's cache starts empty |
+
+A block is frozen while it is copied, and at most a 128th of them are, since a full cache evicts in vain from frozen blocks. The hottest move first. After 2 s with no room the coldest go, 1, 4, 16 and so on:
+at a quota, a few make room for all the rest.
+
+## A host
+
+Heirs pull, a batch of up to 64 MiB each, with ordinary gets. A value keeps its hash, so it cannot outlive a clear (`model/letters.pml`), and its age, so the last and coldest batches do not evict the first.
+
+## Measured
+
+`python/bench/pool_wide.py drains --hosts 4`, three times: 2,048 values of 643 KiB on two devices over TCP, while one host gets and sets, on busy cores.
+
+| Drain | Took | Values that stayed | Gets that missed meanwhile |
+|---|---|---|---|
+| A device | 1.1 to 1.3 s | All | 0 of 217 |
+| A host, with a quarter of them | 2.0 to 2.5 s | All | 0 of 476 |
+
+## What failed
+
+- The next keeper wrote each permit anew, lost the first numbers, and found the index damaged.
+- Each value was offered three times at most. Hosts that were drained already took the empty values, so they stayed heirs, and used up the others' offers. Now only heirs are struck out, for taking no bytes.
+
+## Not built
+
+Keeping each prompt on one device. Drains no longer need it, but a device that is lost still breaks most prompts.
