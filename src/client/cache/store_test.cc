@@ -377,7 +377,7 @@ TEST(Store, NoFlippedBitOfAValuesPlaceLeadsAReaderOrTheKeeperToOtherBytes) {
   IndexEntry& entry = cache.index->entry(ref.id());
   auto& file = reinterpret_cast<IndexFile&>(cache.index->header());
   const std::array<void*, 4> words = {&entry.size, &entry.piece, &file.links[raw(entry.more.load())].piece,
-                                      &file.blocks[0].block};
+                                      &file.blocks[0].numbers};
   for (void* word : words) {
     for (int bit = 0; bit < 64; ++bit) {
       *static_cast<uint64_t*>(word) ^= uint64_t{1} << bit;
