@@ -18,6 +18,18 @@ TEST(Index, AValueIsHiddenUntilItsWriterFinishes) {
   EXPECT_EQ(cache.find("k")->size, 2);
 }
 
+TEST(Index, StandsForNobodyOnceAnotherHasFoundItsFileGone) {
+  const TempFolder folder;
+  const std::filesystem::path path = folder.path() / "index";
+  for (int round = 0; round < 20; ++round) {
+    const std::unique_ptr<Index> index = Index::create(path);
+    ASSERT_TRUE(index->stands());
+    std::filesystem::remove(path);
+    ASSERT_EQ(Index::map(path), nullptr);
+    EXPECT_FALSE(index->stands());
+  }
+}
+
 TEST(Index, AnEraseNeedsNoKeeperAndEndsSetsThatBeganBeforeIt) {
   TestCache cache;
   ASSERT_TRUE(cache.set("k", 1));
