@@ -122,6 +122,21 @@ py::list get_many_into(Cache& self, const py::list& keys, const py::list& target
   return sizes;
 }
 
+// A short value or a miss takes one look-up.
+py::object get(Cache& self, py::handle key) {
+  constexpr size_t kGuess = 448;  // fits Python's own allocator
+  const std::string text = to_key(key);
+  for (NewBytes value(kGuess, PY_SSIZE_T_MAX);;) {
+    const std::span<std::byte> room = value.bytes();
+    CacheGet item{text, {&room, 1}};
+    call_cache([&] { self.get_many({&item, 1}); });
+    if (!item.size) return py::none();
+    if (item.loaded && *item.size == room.size()) return value.object();
+    if (item.loaded) return py::bytes(reinterpret_cast<const char*>(room.data()), *item.size);
+    value = NewBytes(*item.size, PY_SSIZE_T_MAX);
+  }
+}
+
 // Each value's bytes object is made first, at the size that the index gives, and is then filled in place.
 py::list get_many(Cache& self, const py::list& keys) {
   const Batch<std::string> texts = to_keys(keys);
@@ -195,6 +210,7 @@ void bind_cache(Module& module) {
   Class(py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls."))
       .def_new(open, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "shared"_a, "keeper_command"_a)
       .def("set_many", set_many)
+      .def("get", get)
       .def("get_many", get_many)
       .def("get_many_into", get_many_into)
       .def("exists_many", for_keys(exists_many))

@@ -83,7 +83,7 @@ class Cache:
         return self._open().set_many([key], [value])[0]
 
     def get(self, key: Key) -> bytes | None:
-        return self._open().get_many([key])[0]
+        return self._open().get(key)
 
     def get_into(self, key: Key, buffer: Buffer) -> int | None:
         """Fills the start of `buffer`, and returns the value's size. A miss may leave zeros in it."""

@@ -301,6 +301,14 @@ void HostAccess::count_gets(const CacheOptions& options, const Index* index, uin
   counts_.add(options, CacheEvent::kMiss, misses);
 }
 
+void HostAccess::count_gets(const CacheOptions& options, const Index* index, std::span<const CacheGet> items,
+                            uint64_t remote) {
+  // A caller that is told of a longer value asks again.
+  const auto is_miss = [](const CacheGet& item) { return !item.loaded && (item.exact || !item.size); };
+  count_gets(options, index, std::ranges::count(items, true, &CacheGet::loaded),
+             std::ranges::count_if(items, is_miss), remote);
+}
+
 void HostAccess::count_sets(const CacheOptions& options, std::span<const CacheSet> items) {
   const uint64_t stored = std::ranges::count(items, true, &CacheSet::stored);
   counts_.add(options, CacheEvent::kStored, stored);

@@ -59,6 +59,8 @@ class HostAccess {
   // `remote` of the hits came from other hosts.
   void count_gets(const CacheOptions& options, const Index* index, uint64_t hits, uint64_t misses,
                   uint64_t remote = 0);
+  void count_gets(const CacheOptions& options, const Index* index, std::span<const CacheGet> items,
+                  uint64_t remote = 0);
   void count_sets(const CacheOptions& options, std::span<const CacheSet> items);
 
   // Null while the keeper is out of reach; it may also throw. Closing a link abandons its unfinished

@@ -174,8 +174,7 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
     }
   };
   take_back(items.subspan(in_batches(host, keys_of(items), Hinted::kThoseNotHere, load_others, load_own)));
-  const uint64_t hits = std::ranges::count(items, true, &CacheGet::loaded);
-  host.count_gets(options_, host.view().index.get(), hits, items.size() - hits,
+  host.count_gets(options_, host.view().index.get(), items,
                   std::ranges::count(fetched, true, &CacheGet::loaded));
 }
 
