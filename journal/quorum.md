@@ -19,6 +19,7 @@ The pages proved that no fix could exist, but every proof assumed that a device 
 | Managers answer only the named server | The server compares its own name with the policy's | A server that is not in use must still carry questions, or a pool of one device could not be moved |
 | Any new address needs a move | Memory that served under the pool's name takes its new one by itself | One memory has one server at a time, so no second holder can come of it |
 | N changes by one | It may grow by any number, and shrink to no fewer than the old R | All of the new set must answer, and that many include one with every saved change |
+| N is fixed in the model | A device [heeds the count in its own file](bugs/restored-first-manager-lifts-a-ban.md) | A restored machine brings back an old N too |
 
 A server's name was first `std::hash` of its address, as the stored address had been. That differs between standard libraries, so an upgrade
 could have turned every device into a stranger. It is BLAKE2b now.

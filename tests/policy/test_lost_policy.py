@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import time
 
@@ -120,6 +121,35 @@ def test_a_ban_outranks_earlier_changes_that_the_devices_have_lost_and_a_stopped
     cluster.tenure("ban", 1, "--timeout", "60s")
     cluster.managers[2].start()
     assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"
+
+
+def test_a_ban_holds_when_the_first_manager_goes_back_to_before_the_pool_had_three(configure, tmp_path):
+    cluster = configure(managers=3)
+    device, first = cluster.devices[0], cluster.managers[0]
+    file, backup = cluster.dir / "cluster.toml", tmp_path / "backup"
+    three = file.read_text()
+    file.write_text(re.sub(r"(\[\[manager]]\n.*\n)(\s*\[\[manager]]\n.*\n)+", r"\1", three))
+    for daemon in (device, first, *cluster.agents):
+        daemon.start()
+    cluster.wait_attached()
+    with dead(first):
+        shutil.copytree(first.disk, backup / first.disk.relative_to(cluster.dir))
+    (backup / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{file.read_text()}')
+    (backup / "keys").symlink_to(cluster.dir / "keys")
+    file.write_text(three)
+    for manager in cluster.managers[1:]:
+        manager.start()
+    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
+    cluster.tenure("ban", 1, "--timeout", "60s")
+
+    with dead(*cluster.managers[1:]):
+        with dead(first, device):
+            device.wipe_memory()
+            first.argv[first.argv.index("--dir") + 1] = backup
+        assert not watch(lambda: is_live(cluster, 1), 8), "a complete ban was lost"
+    (backup / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{three}')
+    cluster.wait_attached(0)
+    assert cluster.host(1)["state"] == "banned"
 
 
 def test_a_returning_disk_repeats_no_fence_of_a_host_that_was_once_replaced(configure, tmp_path):

@@ -207,6 +207,27 @@ TEST_F(Quorum, ManagersAreAddedOnceAllHaveTheNewFile) {
   EXPECT_TRUE(unban().complete());
 }
 
+TEST_F(Quorum, AMinorityThatGoesBackToWhenItWasAllOfThePoolAdmitsNobody) {
+  for (const auto& [before, after] : {std::pair(1U, 2U), {1U, 3U}, {2U, 4U}, {2U, 5U}}) {
+    managers = {};
+    disks = {};
+    rig.options.managers = before;
+    wipe(0);
+    begin(before);
+    const control::Policy old = disks[0].policy;
+    begin(after);
+    ASSERT_TRUE(ban().complete());
+    managers = {};
+    rig.options.managers = after;
+    wipe(0);
+    listed = before;
+    for (unsigned index = 0; index < before; ++index) start_with(index, old);
+    EXPECT_EQ(attach_after(10s), Status::kNotReady);
+    begin(after);
+    EXPECT_EQ(attach_after(1s), Status::kBanned);
+  }
+}
+
 TEST_F(Quorum, ManagersAreTakenAwayOneAtATime) {
   begin(3);
   for (auto& manager : managers) manager.reset();

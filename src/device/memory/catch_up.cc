@@ -9,6 +9,7 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions
       own_(options.server),
       name_(memory.layout().servers.at(raw(options.index))),
       ring_(options.ring),
+      listed_(options.managers),
       chance_(raw(options.id_if_new)) {
   roll_.server = own_;
   roll_.readiness = Readiness::kCaughtUp;
@@ -41,11 +42,22 @@ void CatchUp::review() {
     show(Readiness::kUnnamed);
   } else if (seen.readiness == Readiness::kUnnamed) {
     ask();  // changes did not wait for it when the earlier answers were given
-  } else if (seen.readiness == Readiness::kWaiting && seen.has_all_since(asked_)) {
+  } else if (seen.readiness == Readiness::kWaiting && is_answered(seen)) {
     take_name(name);
   }
   const bool is_asked = std::exchange(rung_for_, seen.question) != seen.question;
   if (ring_ && (is_asked || readiness_ != seen.readiness)) ring_(std::nullopt);
+}
+
+void CatchUp::set_managers(unsigned listed) {
+  listed_ = listed;
+  review();
+}
+
+// Managers that have gone back to before the pool grew take themselves for all of it. Only the device's own
+// file can show that they are a minority.
+bool CatchUp::is_answered(const Roll& roll) const {
+  return roll.has_all_since(asked_) && roll.managers.value() >= needed_to_save(listed_);
 }
 
 // Memory has one server at a time, so it stays the named one when its address changes.

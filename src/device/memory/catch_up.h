@@ -20,9 +20,12 @@ class CatchUp {
   void wait_again();
   // Call after each store or CAS of a manager, before it is answered.
   void review();
+  // How many its cluster.toml now lists. Safe from any thread.
+  void set_managers(unsigned listed);
 
  private:
   bool is_named(Setting name) const;
+  bool is_answered(const Roll& roll) const;
   void ask();
   void take_name(Setting held);
   void show(Readiness readiness);
@@ -36,6 +39,7 @@ class CatchUp {
   std::atomic<Readiness> readiness_ = Readiness::kCaughtUp;
   alignas(kLineBytes) std::mutex reviewing_;
   std::atomic<DeviceTime> first_call_{};
+  std::atomic<unsigned> listed_;
   uint64_t chance_;
   uint32_t asked_ = 0;
   uint64_t rung_for_ = 0;  // the latest question of which the managers were told
