@@ -123,6 +123,36 @@ class Cache {
     return outcomes[0].ok();
   }
 
+  // One of several threads that insert runs. It may lose its core whenever it does not hold the lock.
+  Task<unsigned> count_refusals(unsigned seed, unsigned inserts) {
+    std::mt19937 dice(seed);
+    const auto stall = [&] { return sleep(pool, dice() % 40 == 0 ? Duration(30ms) : 20us * (dice() % 4)); };
+    unsigned refusals = 0;
+    while (inserts-- > 0) {
+      const ClaimRequest request{.blocks = std::array{2U, 8U, 30U}[dice() % 3], .contiguous = true};
+      const auto insert = std::make_shared<Insert>(std::span(&request, 1));
+      for (const Instant deadline = pool.now() + 10s; !insert->done();) {
+        while (const BlockCount lack = insert->lack(core, deadline - pool.now())) {
+          for (BlockCount given = 0; given < lack && insert->victims().may_go_on(); given += evict(*insert))
+            co_await stall();
+          co_await stall();
+        }
+        Future<bool> answered(pool);
+        insert->step(core, std::max<Duration>(deadline - pool.now(), 0s),
+                     [&, set = answered.setter()](Result<Insert::Answers> answers) {
+                       for (auto& [place, outcome] : answers.value()) {
+                         if (outcome.ok()) held.push_back(outcome.value());
+                         refusals += outcome.ok() ? 0 : 1;
+                       }
+                       set(true);
+                     });
+        co_await answered;
+        co_await stall();
+      }
+    }
+    co_return refusals;
+  }
+
   // By the tables: the largest claim that would fit if the worker kept nothing but those.
   BlockCount room_beside(const std::deque<Handle>& kept, bool contiguous) {
     BlockCount most = 0;
@@ -322,6 +352,23 @@ TEST(Insert, KeepsItsVictimsFromItsWorkersQuickerClaims) {
   EXPECT_TRUE(cache.insert({100}));
   EXPECT_LE(small, 2 * 100);
   EXPECT_GE(cache.held.size(), Cache::kBlocks - 100);
+}
+
+TEST(Insert, OfRunsIsNeverRefusedAmongThreadsThatStall) {
+  for (unsigned seed = 0; seed < 40; seed += 4) {
+    Cache cache(1);
+    cache.fill({.blocks = 8, .contiguous = true});
+    std::vector<Task<unsigned>> threads;
+    for (unsigned thread = 0; thread < 4; ++thread)
+      threads.push_back(cache.count_refusals(seed + thread, 500));
+    for (Task<unsigned>& thread : threads) {
+      while (thread.running()) {
+        cache.pool.pass(1ms);
+        cache.pool.rigs[0].drain();
+      }
+      EXPECT_EQ(thread.result(), 0) << "seed " << seed;
+    }
+  }
 }
 
 TEST(Insert, KeepsWhatIsLeftOfAVictimForASecondWhileNoManagerRuns) {

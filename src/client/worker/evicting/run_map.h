@@ -15,7 +15,7 @@ class RunMap {
 
   // The lengths of the runs of blocks that are free or the worker's.
   std::vector<int64_t> possible() const;
-  // The same without the blocks that it still needs.
+  // The same without the blocks that it still needs, or keeps for another insert.
   std::vector<int64_t> ready(const DeviceTenancy& tenancy) const;
 
  private:

@@ -35,6 +35,10 @@ void Outbox::for_each(absl::FunctionRef<void(const TableEntry&)> visit) const {
   for (const EntryQueue* queue : {&held_, &leaving_}) std::ranges::for_each(queue->all(), visit);
 }
 
+void Outbox::for_each_to_be_freed(absl::FunctionRef<void(const TableEntry&)> visit) const {
+  for (const auto entries : {held().first(spare()), leaving_.all()}) std::ranges::for_each(entries, visit);
+}
+
 void Outbox::send_and_answer(Instant deadline, Done<bool> done) {
   // Those at the front time out first, so an outage keeps only the calls that still wait.
   while (!calls_.empty() && calls_.front().call.answered()) calls_.pop_front();

@@ -27,8 +27,9 @@ class Outbox {
   void hold(std::span<const TableEntry> entries);
   // Lets all leave. The answer comes when they are free, as for `release`. REQUIRES: there are some.
   void flush(Instant deadline, Done<bool> done);
-  bool has(absl::FunctionRef<bool(const TableEntry&)> wanted) const;      // held or leaving
-  void for_each(absl::FunctionRef<void(const TableEntry&)> visit) const;  // likewise
+  bool has(absl::FunctionRef<bool(const TableEntry&)> wanted) const;                  // held or leaving
+  void for_each(absl::FunctionRef<void(const TableEntry&)> visit) const;              // likewise
+  void for_each_to_be_freed(absl::FunctionRef<void(const TableEntry&)> visit) const;  // spare or leaving
   // Lets the oldest spare blocks leave, and returns how many.
   BlockCount send(BlockCount most = UINT64_MAX);
   // For a timer. On a tight device, blocks that were not held yet at its last ring stay until the next.
