@@ -102,7 +102,32 @@ def test_new_memory_needs_no_absent_manager_once_a_host_is_back_on_the_other_dev
     wait_until(lambda: rack.status()["devices"][0]["state"] == "serving", timeout=60)
 
 
-def test_a_ban_outranks_earlier_changes_that_the_devices_have_lost_and_a_stopped_manager_has(configure):
+def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure):
+    cluster = configure(devices=2, managers=3).start()
+    away, file = cluster.managers[2], cluster.managers[2].disk / "policy.json"
+    for command in ("ban", "unban"):
+        cluster.tenure(command, 1, "--timeout", "60s")
+    wait_until(lambda: have_one_policy(cluster.managers))
+    # As 300 more would leave it, had all managers saved their counters, and only this one their settings.
+    policy = json.loads(file.read_text())
+    floor = policy["pool"]["counter_floor"]
+    with dead(away):
+        floor["counter"] += 300
+        file.write_text(json.dumps(policy))
+    others = [manager.disk / "policy.json" for manager in cluster.managers[:2]]
+    wait_until(lambda: all(json.loads(each.read_text())["pool"]["counter_floor"] == floor for each in others))
+    with dead(away):
+        policy["heads"][0]["banned"]["counter"] = floor["counter"]
+        file.write_text(json.dumps(policy))
+        with dead(cluster.devices[0]):
+            cluster.devices[0].wipe_memory()
+        cluster.wait_attached()
+        cluster.tenure("ban", 1, "--timeout", "60s")
+    assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"
+    wait_until(lambda: json.loads(file.read_text())["heads"][0]["banned"]["value"] == 1)
+
+
+def test_a_ban_waits_for_the_managers_and_outranks_changes_that_the_devices_have_lost(configure):
     cluster = configure(devices=2, managers=3).start()
     with dead(cluster.devices[1]):
         for command in ("ban", "unban") * 2:
