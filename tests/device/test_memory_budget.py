@@ -205,11 +205,11 @@ def cgroup(tmp_path):
     ):
         pytest.skip("it needs namespaces, and cgroups of version 2")
 
-    def around(cluster):
-        folder = tmp_path / "cgroup"
-        folder.mkdir()
+    def around(cluster, device=0, name="cgroup"):
+        folder = tmp_path / name
+        folder.mkdir(exist_ok=True)
         script = 'mount --bind "$0" /sys/fs/cgroup && exec "$@"'
-        cluster.devices[0].argv[:0] = [shutil.which("unshare"), *unshare[1:], "sh", "-c", script, folder]
+        cluster.devices[device].argv[:0] = [shutil.which("unshare"), *unshare[1:], "sh", "-c", script, folder]
         return folder
 
     return around
@@ -234,6 +234,17 @@ def test_a_device_follows_its_cgroups_limit(configure, cgroup, limit, budget):
         claims = claim_all(worker, most=blocks)
         assert len(claims) == device_of(cluster)["capacity"]
         worker.release_many(claims)
+
+
+@pytest.mark.parametrize(("groups", "each"), [("aa", 128), ("ab", 256)])
+def test_devices_divide_the_limit_of_a_cgroup_that_they_share(configure, cgroup, groups, each):
+    cluster = with_budget(configure, 512, 512, devices=2)
+    for device, name in enumerate(groups):
+        cluster.set_config("device", device, threads=2)
+        set_limit(cgroup(cluster, device, name) / "memory.max", 256)
+    worker = cluster.start().connect(0)
+    wait_until(lambda: all(each // 2 < device["capacity"] < each for device in cluster.status()["devices"]))
+    assert each < len(claim_all(worker, most=2 * each)) < 2 * each
 
 
 def test_under_a_hard_limit_below_what_is_granted_a_write_fails_and_health_says_so(configure, cgroup):

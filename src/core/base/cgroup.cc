@@ -1,6 +1,7 @@
 #include "core/base/cgroup.h"
 
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <cmath>
@@ -81,11 +82,23 @@ uint64_t memory_limit(MemoryLimit kind, const std::filesystem::path& root) {
 
 uint64_t memory_left(MemoryLimit kind, uint64_t own, const std::filesystem::path& root) {
   uint64_t least = kNoMemoryLimit;
-  for (const std::filesystem::path& group : cgroups_of("memory", root)) {
-    if (const uint64_t limit = limit_of(group, kind); limit < kNoMemoryLimit)
-      least = std::min(least, limit - std::min(limit, std::max(use_of(group), own) + margin_below(limit)));
-  }
+  for (const LimitedGroup& group : limited_groups(kind, root)) least = std::min(least, group.left(own));
   return least;
+}
+
+uint64_t LimitedGroup::left(uint64_t own) const {
+  return limit - std::min(limit, std::max(used, own) + margin_below(limit));
+}
+
+std::vector<LimitedGroup> limited_groups(MemoryLimit kind, const std::filesystem::path& root) {
+  std::vector<LimitedGroup> groups;
+  for (const std::filesystem::path& folder : cgroups_of("memory", root)) {
+    const uint64_t limit = limit_of(folder, kind);
+    struct stat status {};
+    if (limit < kNoMemoryLimit && stat(folder.c_str(), &status) == 0)
+      groups.push_back({status.st_ino, limit, use_of(folder)});
+  }
+  return groups;
 }
 
 bool counts_against_limits(const std::filesystem::path& file) {

@@ -20,6 +20,16 @@ inline constexpr uint64_t kNoMemoryLimit = uint64_t{1} << 60;
 uint64_t memory_limit(MemoryLimit kind, const std::filesystem::path& root = "/");
 // How many more bytes it can safely take. Each group is known to use at least `own`.
 uint64_t memory_left(MemoryLimit kind, uint64_t own, const std::filesystem::path& root = "/");
+
+struct LimitedGroup {
+  uint64_t id;  // the same in every container
+  uint64_t limit;
+  uint64_t used;
+
+  uint64_t left(uint64_t own) const;
+};
+std::vector<LimitedGroup> limited_groups(MemoryLimit kind, const std::filesystem::path& root = "/");
+
 // Whether a file's pages do: those on tmpfs. Huge pages do not, and a disk's can be dropped.
 bool counts_against_limits(const std::filesystem::path& file);
 

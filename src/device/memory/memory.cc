@@ -133,6 +133,11 @@ Backing kept_promise(const std::filesystem::path& memory) {
   return shown.backing;
 }
 
+Cgroups kept_cgroups(const std::filesystem::path& memory) {
+  const std::optional<Superblock> found = kept_superblock(memory);
+  return found ? found->cgroups : Cgroups{};
+}
+
 DeviceId kept_id(const std::filesystem::path& memory) {
   const std::optional<Superblock> found = kept_superblock(memory);
   return found ? found->info.id : DeviceId{};

@@ -65,6 +65,7 @@ struct Superblock {
   Rotation rotation;
   ServerName started_as{};  // see move.h
   ServerName served_as{};   // when it last caught up
+  Cgroups cgroups{};
 };
 
 // What only the device knows of a head.
@@ -112,7 +113,7 @@ struct StagingRing {
   alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 2296 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
+static_assert(sizeof(Superblock) == 2360 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);

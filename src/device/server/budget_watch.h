@@ -1,6 +1,7 @@
 // Works out how much memory a running device can count on. See docs/memory.md.
 #pragma once
 
+#include "core/base/cgroup.h"
 #include "core/config/config.h"
 #include "device/memory/budget.h"
 #include "device/server/pool.h"
@@ -19,7 +20,7 @@ class BudgetWatch {
 
  private:
   uint64_t budget(const Pool& pool) const;
-  uint64_t room_for_file(const Pool& pool) const;
+  uint64_t room_for_file(const Pool& pool, std::span<const LimitedGroup> groups) const;
 
   const unsigned index_;
   cluster::Config config_;
