@@ -49,7 +49,6 @@ struct Server::Parts {
   BufferBudget buffers;
   std::deque<Lane> lanes;  // the watch lane first
   Lane::Kin kin;
-  std::optional<SharedCores> transfers_cores;
   std::deque<LaneThreads> threads;
   Count failed_handshakes;
   std::optional<Acceptor> acceptor;
@@ -108,21 +107,13 @@ void Server::start(Backend& backend) {
     return parts_->threads.emplace_back(by_purpose[purpose], kThreadNames[raw(purpose)],
                                         std::move(free_cores));
   };
-  // Each kind gets the cores that those before it leave, since a thread that lost its core would hold up a
-  // lane.
-  const auto left_by = [](const LaneThreads& threads, unsigned cores) {
-    return cores - std::min(cores, threads.cores_needed());
-  };
   const LaneThreads& claims = serve(Purpose::kClaims, [&counts] { return counts.claims; });
-  const auto left_by_claims = [left_by, &counts, &claims] { return left_by(claims, counts.cores); };
-  const LaneThreads& bulk = serve(Purpose::kBulk, left_by_claims);
-  SharedCores& cores =
-      parts_->transfers_cores.emplace([=, &bulk] { return left_by(bulk, left_by_claims()); });
-  for (Lane* lane : parts_->kin.transfers) {
-    parts_->threads.emplace_back(
-        std::vector{lane}, "transfers", [] { return 1U; }, &cores);
-  }
-  for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, [] { return 1U; });
+  // These poll, so they get only the cores that claims leave.
+  serve(Purpose::kBulk, [&counts, &claims] { return counts.cores - std::min(counts.cores, claims.awake()); });
+  const auto one_core = [] { return 1U; };
+  for (Lane* lane : parts_->kin.transfers)
+    parts_->threads.emplace_back(std::vector{lane}, "transfers", one_core, /*give_way=*/true);
+  for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, one_core);
 }
 
 void Server::stop() {
