@@ -1,4 +1,5 @@
-// How many bytes of long transfers keep a path busy: about twice what it holds. More would only queue.
+// How many bytes of long transfers keep a path busy: up to four times what it holds, since several
+// threads feed it unevenly. More would only queue.
 #pragma once
 
 #include <algorithm>
@@ -16,7 +17,7 @@ class DelayWindow {
   void note(Duration round_trip, uint64_t size, bool others_wait) {
     quickest_ = std::min(quickest_, round_trip);
     if (!others_wait) return;
-    bytes_ = std::clamp(round_trip < 2 * quickest_ ? bytes_ + size : bytes_ - size / 2, kLeast, kMost);
+    bytes_ = std::clamp(round_trip < 4 * quickest_ ? bytes_ + size : bytes_ - size / 2, kLeast, kMost);
   }
 
  private:
