@@ -65,8 +65,8 @@ class NotOwner : public Error {
 class Unavailable : public Error {
  public:
   explicit Unavailable(const Error& error) : Error(error) {}
-  // "memory" if the device had none for a store, of which no more will then land. "busy" is reserved for a
-  // read or write that is refused at once, with nothing sent. Otherwise empty.
+  // "memory" if the device had none for a store, of which no more will then land. "busy" if a read or write
+  // was refused, with nothing sent, because it would have missed its timeout. Otherwise empty.
   const std::string& reason() const { return detail(); }
 };
 
