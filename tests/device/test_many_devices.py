@@ -111,3 +111,20 @@ def test_a_pool_outgrows_the_previous_release_only_once_none_of_its_programs_run
     with programs_of(previous):
         said = run(sys.executable, "-c", f"import tenure; tenure.connect('{stale}', head=1)", check=False)
     assert "16 at most; upgrade the library" in said.stderr
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)
+def test_a_pool_does_not_outgrow_an_old_worker_that_was_paused_while_its_devices_restarted(configure):
+    previous = build()
+    cluster = configured(configure, 16, transport="tcp").start()
+    with programs_of(previous):
+        old = cluster.spawn_worker(1)
+    assert old.claim(1)
+    old.pause()
+    for device in cluster.devices:
+        device.restart()
+    cluster.wait_attached()
+    refused = cluster.tenure("device", "add", "--size=1GiB", check=False)
+    old.resume()
+    assert "first upgrade workers of head 1" in refused.stderr

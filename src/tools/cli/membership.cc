@@ -274,10 +274,15 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
 }
 
 // The devices would shut those programs out, and their claims would be lost.
-void refuse_to_outgrow_a_program(Console& console) {
+void refuse_to_outgrow_a_program(Console& console, const control::PoolStatus& status) {
   const auto reports = console.loop.run(control::read_reports(console.view.services));
   std::set<std::string> names;
   for (size_t device = 0; device < reports.size(); ++device) {
+    // A worker that is paused may have no connection, but it keeps its slot.
+    for (const control::WorkerStatus& worker : status.devices[device].workers) {
+      if (worker.record.tenancy.is_live() && worker.version.starts_with("0.4."))
+        names.insert(fmt::format("workers of head {}", raw(worker.head)));
+    }
     const auto& narrow = reports[device].narrow;
     if (!narrow && !reports[device].version.empty()) names.insert(fmt::format("device {}", device));
     if (!narrow) continue;
@@ -307,7 +312,7 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   if (!status.policy.pool.fits(index)) {
     refuse_old_folder(config.dir, "the pool has more devices than cluster.toml lists");
   }
-  if (index == kFirstDevices) refuse_to_outgrow_a_program(console);
+  if (index == kFirstDevices) refuse_to_outgrow_a_program(console, status);
   editor.commit(text);
   const cluster::DeviceConfig& device = config.devices[index];
   const std::string machine = cluster::machine_of(device);
