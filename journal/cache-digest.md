@@ -35,7 +35,7 @@ Our own build with AVX-512 gave 54 to 64 beside the dispatcher's 51 to 66, so th
 | One stream, as before | Pieces end in any order, on several threads |
 | A hash for each piece | Pieces follow addresses, so a drain or a remote get would change the digest |
 | **A sum over chunks of 8 KiB, each hashed again with its offset** | Chosen. The caller hashes what no piece covered. If a piece has moved twice it hashes everything again |
-| Skip it for witnessed values, as [the slabs' trial](foreign-bytes.md) allows | Not built. It spares only gets, needs a running keeper, and assumes that a restore breaks every connection |
+| Skip it once a keeper's probe has followed both the set and the reader's connection | Not built. It spares only gets, needs a running keeper, and assumes that a restore breaks every connection |
 
 A value of up to 64 KiB keeps its old digest. For a longer one a reader tries the sum and then the whole, so the index needs no mark. A reader of 0.4.0 misses such a value and drops it. Hiding the digest from that reader would have left it unchecked.
 
@@ -66,7 +66,7 @@ Medians of nine passes of `data_speed.py`. Passes often differ by a third, and t
 | SGLang's | 108%, 92% | 104%, 110% | 90%, 80% | 174%, 223% | 125%, 123% | 77%, 81% |
 | vLLM's | 99%, 86% | 100%, 113% | 80%, 78% | 178%, 210% | 129%, 108% | 70%, 76% |
 
-The target was 90% throughout, and it is missed in three places. These causes are reasoned, not traced.
+The target was 90% throughout, and it is missed in three places. These causes are reasoned, not traced. Claims in C and Python fell short too in four cells of 24, within the noise.
 
 - **A lone value of 643 KiB over rings.** Its one thread copies for 61 µs and hashes for 15, so a get's limit is 80%.
 - **A lone set.** It first asks the keeper for room, and the keeper then polls on a core that a stripe could use. Reserving ahead would need room that has no key yet.
