@@ -25,9 +25,8 @@ void Lateness::judge_among(Peers& peers) {
 void Lateness::probe() {
   Channel& channel = session_.claims();
   const Range anything{session_.layout().header.start, sizeof(uint64_t)};
-  // The wait that is overdue counts in full.
-  const Instant sent = channel.overdue() ? channel.heard_at() : session_.runtime().now();
-  const auto hear = [this, sent, links = channel.links_opened()](const ReplyView& reply) {
+  const auto hear = [this, sent = session_.runtime().now(),
+                     links = channel.links_opened()](const ReplyView& reply) {
     if (session_.should_retry(reply.status, reply.cause)) return probe();
     if (session_.lost() || reply.status != Status::kOk || !peers_->has_prompt_device()) return end();
     judge(session_.runtime().now() - sent, links != session_.claims().links_opened());
