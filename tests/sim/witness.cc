@@ -45,8 +45,11 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
       note_body(who, request);
       if (const auto range = read_as<Range>(request);
           range.address < layout_.header.start && range.length > 0) {
-        for (const Address edge : {range.address, range.address + (range.length - 1)})
-          table_[raw(block_at(edge))].written = true;
+        for (const Address edge : {range.address, range.address + (range.length - 1)}) {
+          Cell& cell = table_[raw(block_at(edge))];
+          cell.written = true;
+          cell.filled = std::min(cell.filled, scheduler_.now());
+        }
       }
       return access(caller, read_as<Range>(request));
     case Op::kCas:
@@ -400,6 +403,11 @@ BlockCount Witness::room(bool contiguous, Time since) const {
     if (free > 0 && (cell.written || (cell.serial != 0 && cell.changed >= counted))) --free;
   }
   return contiguous ? std::min(longest, free) : free;
+}
+
+bool Witness::has_data_past_capacity(Time since) const {
+  return std::ranges::any_of(std::span(table_).subspan(capacity),
+                             [since](const Cell& cell) { return cell.filled < since; });
 }
 
 bool Witness::any_offered() const {

@@ -79,6 +79,9 @@ class Witness {
   bool any_offered() const;
   uint64_t accesses_rejected() const { return accesses_rejected_; }
 
+  // Whether a held block past the capacity has had data since before then.
+  bool has_data_past_capacity(Time since) const;
+
   // A live incarnation began, or a block became its own.
   std::function<void(Head, Gain)> on_gain;
   BlockCount capacity = 0;
@@ -97,6 +100,7 @@ class Witness {
     std::optional<Promise> promised;
     Time changed{};
     bool written = false;
+    Time filled = Time::max();  // by the first store since it changed
   };
   struct Tenancy {
     Incarnation incarnation{};
