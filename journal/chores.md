@@ -56,6 +56,26 @@ On paper, dividing the cap by use would save only 28% of those misses, and needs
 
 Through paused hosts, a device's restart and a rolling restart, the worst second was 558 and 704 µs in two runs, against a steady 270 and 365. Refusals were 0.00%.
 
+A later commit, ea80008b, which has the rules for overload too, got one run of each, on a host that kept the guest's cores waiting for 74 and 94 s in all (before: 1 to 6).
+Take p99 was 1,502 µs, and 2,572 with the long tail, beside 210 for `echo` and 131 for `noop`. Under faults its worst second was 11,613 µs, while hosts were paused, against a steady 1,091.
+Those runs cannot tell the host from a regression, and **must be repeated**.
+
+One worker's plain claims, one after another, took 16.5 to 18.8 µs over TCP there (0.4.0: 16.7 to 19.3). Over a ring they took 4.1 to 4.6 µs (0.4.0: 3.2 to 3.5).
+On a busy machine that gap was 0.4 µs, and was there by e7d82c26. The watch's timer, which each such claim now sets and cancels, is a suspect.
+
+## 1,024 hosts
+
+`SLOW=2 tests/links/upkeep_costs.py 1024x16x2 --states full`, once for each. The gain includes packed frames, home devices and resting agents.
+
+| | 0.4.0 | ea80008b |
+|---|---|---|
+| One device's packets a second: agents, managers, workers | 16,686; 5,843; 13,223 | 4,312; 753; 4,539 |
+| Its Mbit/s, in and out | 21.2; 88.9 | 9.2; 6.6 |
+| Cores of a device, and of a manager | 0.74; 0.31 | 0.23; 0.15 |
+| Of an agent, and of a worker with its generator | 0.0074; 0.0057 | 0.0018; 0.0021 |
+| Cores in all | 31.7 | 10.1 |
+| The pool's blocks that were owned | 100% | 97% |
+
 ## What lost
 
 [naps.patch](chores/naps.patch) has these switches. The machine was of the same kind, and each row is one or two runs; two runs that the host disturbed are in brackets.
