@@ -7,6 +7,7 @@ namespace tenure::worker {
 void FairShare::follow(const Figures& fresh, Instant until) {
   figures_ = fresh;
   until_ = until;
+  was_bound_ = limit().has_value();
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
   // With no listener only victims move, and one that is renewed is not a victim again for long. So such a

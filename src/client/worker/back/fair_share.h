@@ -20,6 +20,7 @@ class FairShare {
   Instant figures_at() const { return until_ - kFiguresLast; }
   // Figures lapse in an overload too, so that alone does not show that there is room.
   bool room_is_short() const { return runtime_.now() < until_ + 5s || demand_.is_pressing(); }
+  bool was_bound_lately() const { return was_bound_ && runtime_.now() < until_ + 5s; }
 
   std::optional<BlockCount> limit() const;
   BlockCount held() const;  // of that
@@ -54,6 +55,7 @@ class FairShare {
   const Runtime& runtime_ = router_.runtime();
   const Demand& demand_;
   std::optional<Figures> figures_;
+  bool was_bound_ = false;  // by a share, in the latest figures
   Instant until_ = Instant::min() + kFiguresLast;
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
