@@ -54,10 +54,10 @@ void answer(FuzzedDataProvider& input) {
     Bytes bytes(input.ConsumeIntegralInRange<size_t>(0, kRoom + 1), std::byte{1});
     while (label.part == Delivery::Part::kNote && input.ConsumeBool()) {
       const uint64_t size = number(input, kRoom + 1);
-      append(bytes, bytes_of(AnswerPart{static_cast<uint32_t>(number(input, 2)),
-                                        static_cast<Finding>(number(input, 3)), size,
-                                        digest_of<const std::byte>(std::array{ByteView(ones)}, size),
-                                        number(input, kRoom), number(input, kRoom)}));
+      append(bytes, bytes_of(AnswerPart{
+                        static_cast<uint32_t>(number(input, 2)), static_cast<Finding>(number(input, 3)), size,
+                        digest_of<const std::byte>(std::array{ByteView(ones)}, std::min(size, kRoom)),
+                        number(input, kRoom), number(input, kRoom)}));
     }
     answers.take(number(input, 1), label, bytes);
   }
