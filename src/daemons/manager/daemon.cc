@@ -1,6 +1,7 @@
 #include "daemons/manager/daemon.h"
 
 #include <fcntl.h>
+#include <spdlog/async.h>
 #include <spdlog/spdlog.h>
 
 #include "control/pool/config_watch.h"
@@ -288,7 +289,8 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   for (const Instant end = loop.now() + 2s; disk.is_busy() && loop.now() < end;) loop.turn(end);
   if (!disk.is_busy()) return;
   spdlog::warn("its disk hangs; stopping without it");
-  spdlog::shutdown();
+  // The old pool writes what it has. A shutdown would also take the logger from the threads that still run.
+  spdlog::init_thread_pool(1, 1);
   std::_Exit(0);
 }
 
