@@ -57,9 +57,11 @@ def test_a_release_from_the_lost_past_does_not_leak_while_its_worker_is_idle(poo
 @pytest.mark.parametrize("fate", ["ends", "sleeps", "ends with its agent", "has a successor"])
 def test_a_holder_reads_nothing_once_a_siblings_store_is_lost(pool, fate):
     claim, sibling = kept_claim(pool.connect(0)), pool.spawn_worker(0)
-    permit, bystander = claim.permit(), kept_claim(pool.connect(1))
+    neighbour = pool.spawn_worker(1)
+    permit, bystander = claim.permit(), kept_claim(neighbour)
     assert sibling.load(0, 4, permit=permit) == b"kept"  # a later connection would bring it a mark
-    with lost_past(pool):
+    # Even an idle worker loads once a second, and a lost answer would rightly fence its host.
+    with paused(neighbour), lost_past(pool):
         sibling.store(0, b"new", permit=permit)
         if fate == "ends with its agent":
             pool.agents[0].kill()
