@@ -30,5 +30,8 @@ A worker measures how fast its line to a device moves, only while something wait
 
 **Tried, with no gain:** a pace over twice the timeout (5.19 with no stripes; 1.90 on two cores), and with it a line of a tenth of the timeout (5.18).
 
-**What is left.** The aim was to refuse within 25 ms. The median was 1 to 16 ms, but p99 was 320 to 370 ms. The likely cause is that each of the 128 lines learns by itself, from its own first miss,
+**What is left.** One run of `bystanders`, at about 2.5 times its capacity, fell from 4.70 to 2.42. The 1.90 above may be the same fault.
+A likely cause is that an idle line with no recent pace always lets one value through, and 128 such values can be more than the devices move in a timeout.
+
+The aim was to refuse within 25 ms. The median was 1 to 16 ms, but p99 was 320 to 370 ms. The likely cause is that each of the 128 lines learns by itself, from its own first miss,
 and holds only a value or two. On four cores the generator itself also ran up to 190 ms late. A device that reported its load in each reply would let workers refuse before they have missed. That was not built.

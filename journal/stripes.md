@@ -39,6 +39,22 @@ It doubles in each round trip that takes under four times the quickest, and othe
 | Fixed at 4 MiB | 1.4/1.5 |
 | Up to twice the quickest round trip | 2.3/1.9, and 2.6/2.6 |
 | At least 16 MiB; 32 MiB | 2.9/3.3; 3.1/2.8 |
+| **Up to four times the quickest** | 2.5/2.8 |
 | Four bare sockets | 4.0 to 4.5/3.6 to 4.5 |
 
-**A wrong guess** was that twice the path's contents would do.
+**A wrong guess** was that a larger window would close the gap. Four round trips gained nothing clear over two, and it stands at about 65% of bare sockets. The cause was not found.
+
+## A full pool, and small accesses
+
+Encrypted values of 2 to 32 MiB from 32 workers, in good GB/s, one run each.
+
+| Pool and cores | Reads for each write | Tenure | Bare sockets |
+|---|---|---|---|
+| 8 GiB, 8 | 1 | 7.0 | 8.5 |
+| 8 GiB, 8 | 10 | 7.3 | 9.2 |
+| 20 GiB, 8 | 1 | 6.8 | 9.2 |
+| 32 GiB, 16 | 1; 10 | 1.6; 1.9 | 7.4; 5.5 |
+
+In the last row Tenure used 3 to 4 of its cores and the sockets 6 to 7, so other work probably had the rest. That does not explain the ratio, and the run was not repeated.
+
+Against 0.4.0, taking turns, 1 KiB ran at 0.29/0.31 against 0.31/0.32 GB/s over rings, with ranges that overlap, and at 0.06 against 0.05 encrypted. At 16 KiB each median was higher.
