@@ -24,8 +24,6 @@ bool is_older_than(const Replica& copy, Setting order) {
   return order.counter() <= ManagersBoard::of(copy.heads.header).born;
 }
 
-bool is_forsaken(const Heads& heads) { return !heads.records.empty() && !heads.has_beating_host(); }
-
 bool is_revocation(Setting order) { return cause_of(order) == FenceCause::kKeyRevoked; }
 
 // The host that is attached when a revocation arrives may have the new key, so the device decides. An older

@@ -49,9 +49,10 @@ TEST(Activity, NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft) {
 
 TEST(Activity, GivesThePlacesOfEndedNamespacesToNewOnes) {
   Activity activity({});
-  for (size_t use = 1; use < 300; ++use)
+  for (size_t use = 1; use < 300; ++use) {
     ASSERT_LE(totals_after(activity, use, {misses(1, std::to_string(use))})["cache"].size(),
               kMostCountedNamespaces + 1);
+  }
   EXPECT_EQ(activity.totals()["cache"]["299"]["miss"], 1);
 }
 

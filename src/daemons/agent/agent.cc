@@ -41,9 +41,10 @@ std::vector<Status> Agent::standings() const {
 std::vector<Foothold> Agent::footholds() const {
   std::vector<Foothold> footholds;
   for (const auto& device : devices_) {
-    if (device->keeper() != nullptr)
+    if (device->keeper() != nullptr) {
       footholds.push_back(
           {device->site(), {device->keeper()->identity(), context_->options.key}, device->keeper()->rest()});
+    }
   }
   return footholds;
 }

@@ -73,7 +73,8 @@ TEST_F(RequestTest, CommandsOutOfRangeAreRefused) {
   constexpr Incarnation kFirst{1};
   for (const Fence& fence :
        {Fence{kFirst, 0, Head{kMaxHeads}, FenceCause::kBan}, Fence{kFirst, 0, Head{0}},
-        Fence{kFirst, 0, Head{0}, FenceCause{99}}, Fence{kFirst, 0, Head{0}, FenceCause::kBan, {1}}}) {
+        Fence{kFirst, 0, Head{0}, FenceCause{99}}, Fence{kFirst, 0, Head{0}, FenceCause::kBan, 1},
+        Fence{kFirst, 0, Head{0}, FenceCause::kBan, 0, {1}}}) {
     EXPECT_EQ(manager.command(Op::kFence, fence), kBadRequest);
   }
   for (const SlotCommand& command :
