@@ -145,6 +145,7 @@ def mix(claim, *phases):
     )
 
 
+@pytest.mark.release_only  # a write has 500 ms
 def test_whole_claims_are_written_and_read_back(bench, workload):
     report = bench(workload(mix('touch = "all"', "rate = 40\nfill = 0.02")))
     assert report["total"]["streamed_bytes_per_s"] > 0
@@ -163,10 +164,9 @@ def test_a_refused_worker_does_as_its_kind_says(bench, workload, when_refused):
 
 
 def test_an_absent_host_joins_in_a_later_phase(bench, workload):
-    phases = bench(workload(mix("", "rate = 500\nfill = 0.2\nabsent_hosts = 1", "rate = 500\nfill = 0.5")))[
-        "phases"
-    ]
-    assert phases["0"]["held_blocks_by_host"][1] == 0 < phases["1"]["held_blocks_by_host"][1]
+    absent = "rate = 500\nfill = 0.2\nabsent_hosts = 1"  # twice, since holdings are read just after a phase
+    phases = bench(workload(mix("", absent, absent, "rate = 500\nfill = 0.5")))["phases"]
+    assert phases["0"]["held_blocks_by_host"][1] == 0 < phases["2"]["held_blocks_by_host"][1]
 
 
 def test_a_trace_is_replayed_within_its_fill(bench, workload, tmp_path):
