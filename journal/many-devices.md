@@ -51,6 +51,6 @@ In that run a fifth of the agents were killed. They were fenced on all devices, 
 
 - **Joins fenced healthy hosts.** I blamed the busy machine. But an agent saved its whole state once for each device, so a join took it 70 to 150 ms, and 1,024 at once starved the beats. One save, and fewer grants, made it 10 to 20 ms. An agent's start still saves for each device, and takes 0.2 s.
 - **Newcomers starved on crumbs.** The simulation gave one 495 blocks of a due 11,938. Free blocks lay on many devices, too few on each for a claim, and counted as room. They now add to its want.
-  This is not wholly mended: seed 75 of `--many-devices` gives 470 of 1,275. With `--only-full-pool`, seed 101 gave a cache's sibling 1,026 of 1,102.
+  Their room was also [lent to others](bugs/room-made-for-one-is-lent-to-another.md).
 - **Staying at home refused claims that had room,** in 4 seeds of 100. A worker now shuns other devices only while a share binds it, or did within 5 s.
 - **Two of the simulation's checks could not hold on many devices.** Its dues now allow one claim of crumbs for each device after the third, and a copy that must be found out is older than one rest.
