@@ -1,12 +1,16 @@
 """Planned maintenance keeps the cached values."""
 
+import contextlib
 import itertools
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BLOCK
-from keepers import restart_keeper
+from faults import dead, paused
+from harness import BLOCK, pause, wait_until, watch
+from keepers import index_of, restart_keeper
 from sharing import start_members
 from values import KIB, MIB, value_of
 
@@ -62,6 +66,58 @@ def test_sets_and_deletes_during_drains_stand(configure, open_cache):
                 values[key] = value_of(turn, SIZES[turn % len(SIZES)])
                 assert cache.set(key, values[key])
         drains.result()
+    assert has_all(cache, values)
+
+
+@contextlib.contextmanager
+def outage_in_a_drain(cluster, cache, outage):
+    """The keeper hears of device 0's drain only once the outage has begun."""
+    keeper = cache.stats().keeper_pid
+    pause(keeper)
+    assert "still held" in cluster.tenure("device", "drain", 0, "--wait", "1s", check=False).stdout
+    with outage:
+        os.kill(keeper, signal.SIGCONT)
+        wait_until(lambda: "being drained" in index_of(cluster).with_suffix(".log").read_text())
+        yield
+
+
+@pytest.mark.parametrize("fault", [paused, dead])
+def test_a_drain_waits_for_the_device_that_has_the_room(configure, open_cache, fault):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cluster.tenure("device", "drain", 1)
+    cache = open_cache(cluster)
+    values = fill(cache)
+    cluster.tenure("device", "undrain", 1)
+    with outage_in_a_drain(cluster, cache, fault(cluster.devices[1])):
+        assert not watch(lambda: cache.stats().evictions, 7)
+    cluster.wait_attached()
+    cluster.tenure("device", "drain", 0)
+    assert has_all(cache, values)
+
+
+def test_a_drain_waits_for_its_own_device(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2, size="1GiB")
+    cluster.tenure("device", "drain", 1)
+    cache = open_cache(cluster)
+    values = fill(cache, 300)
+    cluster.tenure("device", "undrain", 1)
+    with outage_in_a_drain(cluster, cache, contextlib.nullcontext()), paused(cluster.devices[0]):
+        assert not watch(lambda: cache.stats().evictions, 12)
+    cluster.tenure("device", "drain", 0)
+    assert has_all(cache, values)
+
+
+def test_an_undrain_ends_the_moves(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    cluster.tenure("device", "drain", 1)
+    cache = open_cache(cluster)
+    values = fill(cache, 10)
+    cluster.tenure("device", "undrain", 1)
+    with cluster.connect(1).claim(8, wait=True, timeout=30):  # all of device 1
+        with outage_in_a_drain(cluster, cache, dead(cluster.devices[1])):
+            cluster.tenure("device", "undrain", 0, check=False)
+        cluster.wait_attached()
+        assert not watch(lambda: cache.stats().evictions, 5)
     assert has_all(cache, values)
 
 

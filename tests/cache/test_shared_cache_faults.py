@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from faults import dead, paused
-from harness import pause, wait_until
+from harness import pause, wait_until, watch
 from sharing import HeldGet, spawn_member, start_members
 from snapshots import lost_past
 from values import KIB, MIB, value_of
@@ -154,6 +154,18 @@ def test_hints_that_a_stalled_device_missed_are_published_afterwards(members, ho
     with paused(members.devices[1]):
         wait_until(lambda: all(hasty.set_many(dict.fromkeys(keys, b""))))
     wait_until(lambda: asker.where_many(keys) == [0] * len(keys))
+
+
+@pytest.mark.xfail(reason="a delete takes a missing hint for a missing value", raises=AssertionError)
+@pytest.mark.parametrize("loses_memory", [False, True])
+def test_a_delete_just_after_a_restart_erases_or_says_that_it_could_not(members, holder, asker, loses_memory):
+    assert holder.set("key", b"")
+    with keeper_paused(holder):
+        with dead(*members.devices):
+            for device in members.devices if loses_memory else []:
+                device.wipe_memory()
+        members.wait_attached()
+        assert not watch(lambda: asker.delete("key") is False, 20)
 
 
 def test_a_restored_device_does_not_undo_a_clear(configure, open_cache):

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/library/grant_reader.h"
 #include "core/base/bytes.h"
 
 namespace tenure::cache {
@@ -15,11 +16,14 @@ constexpr Duration kCopyTimeout = 5s;
 // In which a quota's parts move between devices, or other hosts make room.
 constexpr Duration kRoomComesWithin = 2s;
 constexpr Duration kTryAgainAfter = 100ms;
+// Or a device that is gone for good would keep a drain from ending.
+constexpr Duration kLongestOutage = 30s;
 
 }  // namespace
 
 void Relocation::add(std::span<const BlockId> ids) {
-  if (waiting_.empty()) moved_at_ = Instant::clock::now();
+  added_at_ = Instant::clock::now();
+  if (waiting_.empty()) moved_at_ = added_at_;
   for (const BlockId id : ids) waiting_.push_back({id, holder_.permit(id)});
 }
 
@@ -29,6 +33,7 @@ bool Relocation::step() {
     finish(copying_.get());
   }
   if (waiting_.empty() && frozen_.empty()) return false;
+  drop_undrained();
   const Instant now = Instant::clock::now();
   if (frozen_.empty() && now >= try_again_at_) {
     frozen_at_ = now;
@@ -58,6 +63,7 @@ Relocation::Moves Relocation::copy(Worker& worker, Moves moves) {
     Bytes bytes(kBlockBytes);
     auto next = moves.begin();
     for (Result<Claim>& claim : worker.claim_many(std::vector<ClaimRequest>(moves.size()), kCopyTimeout)) {
+      moves.front().failed |= !claim.ok() && claim.error().failure() == Failure::kUnavailable;
       if (!claim.ok() || claim.value().permit(0).era == next->from.era) continue;
       worker.load(next->from, 0, bytes, kCopyTimeout);
       claim.value().write(0, bytes, kCopyTimeout);
@@ -65,6 +71,7 @@ Relocation::Moves Relocation::copy(Worker& worker, Moves moves) {
     }
   } catch (const std::exception& error) {
     spdlog::info("cannot move a block: {}", error.what());
+    moves.front().failed = true;
   }
   return moves;
 }
@@ -72,6 +79,7 @@ Relocation::Moves Relocation::copy(Worker& worker, Moves moves) {
 void Relocation::finish(Moves moves) {
   const Instant now = Instant::clock::now();
   const bool found_room = moves.front().copy.has_value();
+  if (std::exchange(moves.front().failed, false)) outage_at_ = now;
   for (Move& move : std::views::reverse(moves)) {
     if (!still_holds(move)) continue;
     std::optional<Claim> claim = std::exchange(move.copy, std::nullopt);
@@ -88,7 +96,20 @@ void Relocation::finish(Moves moves) {
     return;
   }
   try_again_at_ = now + kTryAgainAfter;
-  if (now > moved_at_ + kRoomComesWithin) evict_coldest();
+  drop_undrained();
+  // A claim is also refused while the device that has the room is silent.
+  const Instant due = std::max(moved_at_, outage_at_) + kRoomComesWithin;
+  const auto devices = library::GrantReader::survey(worker_, std::min(due, now));
+  if (!devices.all_up) outage_at_ = now;
+  const bool lacks_room = now > due && devices.all_up && devices.all_read;
+  if (lacks_room || now > moved_at_ + kLongestOutage) evict_coldest();
+}
+
+void Relocation::drop_undrained() {
+  const auto devices = library::GrantReader::survey(worker_, added_at_);
+  for (const auto& [era, drains] : devices.drains) {
+    if (!drains) std::erase_if(waiting_, [ended = era](const Move& move) { return move.from.era == ended; });
+  }
 }
 
 // A few at first, since under a quota that makes the room for all the rest to move.

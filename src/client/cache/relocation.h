@@ -26,12 +26,14 @@ class Relocation {
     BlockId id{};
     Permit from;
     std::optional<Claim> copy;
+    bool failed = false;  // for another reason than a lack of room
   };
   using Moves = std::vector<Move>;
 
   static Moves copy(Worker& worker, Moves moves);
   bool still_holds(const Move& move) const { return store_.holds(move.id, move.from); }
   void finish(Moves moves);
+  void drop_undrained();
   void evict_coldest();
 
   Worker& worker_;
@@ -41,7 +43,9 @@ class Relocation {
   Moves frozen_;              // until their writers have finished
   Instant frozen_at_{};
   std::future<Moves> copying_;
+  Instant added_at_{};
   Instant moved_at_{};
+  Instant outage_at_{};
   Instant try_again_at_{};
   size_t next_eviction_ = 1;  // blocks
 };

@@ -3,6 +3,11 @@
 #include "client/library/engine.h"
 
 namespace tenure::library {
+namespace {
+
+constexpr Duration kReadingLasts = 50ms;
+
+}  // namespace
 
 bool GrantReader::update(const Worker& worker, Grant& grant) {
   const Grant latest = worker.engine_->with_core([](const worker::WorkerCore& core) {
@@ -15,6 +20,22 @@ bool GrantReader::update(const Worker& worker, Grant& grant) {
     return copy;
   });
   return std::exchange(grant, latest) != latest;
+}
+
+GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
+  return worker.engine_->with_core([since](worker::WorkerCore& core) {
+    const worker::Router& router = core.router();
+    worker::Survey& survey = core.room().survey();
+    Devices devices;
+    devices.all_up = router.answering() == router.serving();
+    devices.all_read = survey.has_read(router.serving(), since);
+    for (const size_t device : worker::members(router.live())) {
+      if (survey.has_read(worker::DeviceSet().set(device), since))
+        devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];
+    }
+    survey.refresh(router.serving(), std::max(since, router.runtime().now() - kReadingLasts));
+    return devices;
+  });
 }
 
 }  // namespace tenure::library

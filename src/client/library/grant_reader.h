@@ -1,5 +1,7 @@
-// For the parts of the library that dial devices themselves, under a worker's credentials.
+// For the parts of the library that dial or watch devices themselves, under a worker's credentials.
 #pragma once
+
+#include <map>
 
 #include "core/protocol/grant.h"
 #include "tenure/tenure.h"
@@ -9,6 +11,14 @@ namespace tenure::library {
 struct GrantReader {
   // Brings `grant` up to date, and says whether it has changed. Each ticket has its latest credential.
   static bool update(const Worker& worker, Grant& grant);
+
+  struct Devices {
+    bool all_up = false;
+    bool all_read = false;
+    std::map<uint64_t, bool> drains;  // by era, of those that were read
+  };
+  // What the devices have shown to readings that were sent since then. It sends for newer ones.
+  static Devices survey(const Worker& worker, std::chrono::steady_clock::time_point since);
 };
 
 }  // namespace tenure::library

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/worker/extents/offering.h"
+#include "client/worker/head_reading.h"
 
 namespace tenure::worker {
 namespace {
@@ -50,10 +51,8 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
                          uint64_t& newest) {
   const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
   const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
-  ReleaseRequest asked{
-      .tag = std::string(request.tag.view()),
-      .to_defragment = request.wish == Wish::kDefragment,
-      .drain = request.wish == Wish::kRange && request.count == tenancy.session.layout().blocks};
+  ReleaseRequest asked{.tag = std::string(request.tag.view()),
+                       .to_defragment = request.wish == Wish::kDefragment};
   const auto ask_for = [&](const TableEntry& entry, auto&... /*part*/) {
     asked.blocks.push_back(tenancy.session.pool_block(entry.block));
   };
@@ -100,6 +99,17 @@ Task<bool> list_hand_overs(DeviceTenancy& tenancy, const Askable& worker, Reques
   }
   for (const auto& part : parts) part->listed = true;
   co_return true;
+}
+
+// Whether a request for a whole device is no drain's. An undrain retracts its requests before it ends the
+// drain, so they are read in the other order.
+Task<bool> stands_without_a_drain(DeviceSession& session, Request request) {
+  const Reply reply = co_await session.claims().load(HeadReading::ranges(session));
+  if (!reply.ok() || HeadReading::of(reply.payload).header.is_draining()) co_return false;
+  const std::optional<offers::Postings> postings =
+      co_await offers::read_postings(session.claims(), session.layout(), session.identity().head);
+  if (!postings) co_return false;
+  co_return std::ranges::count(postings->standing, request.until, &Request::until) > 0;
 }
 
 }  // namespace
@@ -162,6 +172,9 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& work
     const Instant until = now + (request.until - session.claims().device_time());
     if (request.cleared != 0) tenancy->outbox.vacate(request.first, request.count, until);
     for (const Watcher& watcher : watchers) watcher(*tenancy, request);
+    bool drain = false;
+    if (listener && request.wish == Wish::kRange && request.count == session.layout().blocks)
+      drain = !co_await stands_without_a_drain(session, request);
     if (!listener) {
       told_.erase(place);  // so that a listener which comes late hears it at once
       continue;
@@ -173,6 +186,7 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& work
       newest = &order.newest_claim;
     }
     ReleaseRequest asked = interpret(request, *tenancy, worker, *newest);
+    asked.drain = drain;
     tenancy->search.avoid(asked.blocks, until);
     if (asked.amount > 0) listener(std::move(asked));
   }
