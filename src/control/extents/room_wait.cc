@@ -2,6 +2,7 @@
 
 #include "control/pool/shares.h"
 #include "control/pool/within.h"
+#include "core/protocol/stored_figures.h"
 
 namespace tenure::extents {
 namespace {
@@ -36,9 +37,10 @@ Task<bool> RoomWait::tell(BlockCount blocks) {
                        lacks_a_run_ ? AddWant::Lack::kRun : AddWant::Lack::kRoom};
     told_[device] = want.until;
     std::ignore = port.reader.store(want_at(port, head_), bytes_of(want));
-    const Reply reply = co_await port.reader.load(port.layout.figures.at(raw(head_)), sizeof(Figures));
+    const Range range = figures_range(port.layout, head_, status.devices.size());
+    const Reply reply = co_await port.reader.load(range.address, range.length);
     if (!reply.ok()) co_return false;
-    const auto figures = read_as<Figures>(reply.payload);
+    const auto figures = decode_figures(reply.payload);
     co_return reply.now - figures.polled < kFiguresLast&& figures.kept >= blocks;
   }
   co_return false;
