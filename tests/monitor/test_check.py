@@ -130,7 +130,7 @@ def test_a_list_that_takes_many_requests_arrives_whole(configure):
     claims = scatter(worker, 600_000) + [worker.claim(blocks=1) for _ in range(40_000)]
     found = check(cluster)
     assert (found["confirmed"], found["complete"], found["leaks"]) == (640_000, True, [])
-    assert worker.release_many(claims)
+    assert worker.release_many(claims, timeout=60)
 
 
 def test_a_host_checks_itself_with_its_own_key(configure, tmp_path):
