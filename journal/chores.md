@@ -58,7 +58,7 @@ Through paused hosts, a device's restart and a rolling restart, the worst second
 
 A later commit, ea80008b, which has the rules for overload too, got one run of each, on a host that kept the guest's cores waiting for 74 and 94 s in all (before: 1 to 6).
 Take p99 was 1,502 µs, and 2,572 with the long tail, beside 210 for `echo` and 131 for `noop`. Under faults its worst second was 11,613 µs, while hosts were paused, against a steady 1,091.
-Those runs cannot tell the host from a regression, and **must be repeated**.
+Those runs cannot tell the host from a regression. [Alternating runs](performance/release-0.5.0.md) later showed that it was the host.
 
 One worker's plain claims, one after another, took 16.5 to 18.8 µs over TCP there (0.4.0: 16.7 to 19.3). Over a ring they took 4.1 to 4.6 µs (0.4.0: 3.2 to 3.5).
 On a busy machine that gap was 0.4 µs, and was there by e7d82c26. The watch's timer, which each such claim now sets and cancels, is a suspect.

@@ -97,7 +97,7 @@ the state of the 82 machines' bad runs: a steady take p99 near 300 ms, with a th
 
 ## On 82 machines
 
-These runs came before the changes above. [The manual](../docs/scale.md) has those after them: takes had a p99 of 2.3 and 2.5 ms, and the same cap fenced nobody. The machines were others, and the changes were not run one by one.
+These runs came before the changes above. [Another page](performance/machines-0.4.0.md) has those after them: takes had a p99 of 2.3 and 2.5 ms, and the same cap fenced nobody. The machines were others, and the changes were not run one by one.
 
 | Inserts by | Claim p50 | p99 | Waited for no device | CASes missed | Timed out | The devices' cores |
 |---|---|---|---|---|---|---|

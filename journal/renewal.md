@@ -79,7 +79,7 @@ workers moved orders to further devices, and then had victims there too. A batch
 The second run also had a change to the choice of device, which keeps workers off one that queues. The machines were given back before each change could be run alone.
 
 That looked like a cure, and was only a wider margin. The finished code had p99s of 291 and 650 ms on one set of 82 machines, and 3.7 ms on the next. In the bad runs the roomy phase, at two million
-operations a second, already missed a third of its CASes, and the pool never recovered. Nothing sheds load, and beats queue behind everything else on a full link. [The figures](../docs/scale.md) are the place to start.
+operations a second, already missed a third of its CASes, and the pool never recovered. Nothing sheds load, and beats queue behind everything else on a full link. [The figures](performance/machines-0.4.0.md) are the place to start.
 
 ## The devices' cores
 

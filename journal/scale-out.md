@@ -2,7 +2,7 @@
 
 **Problem.** Everything had been measured on loopback, where a round trip is tens of microseconds and a packet is nearly free. The first runs on
 virtual machines, joined by tunnels that use their cores, had round trips of 2 ms that grew to 100 ms under load. They showed four faults that
-no run on one machine had explained. None put a block in two hands. Current figures are in [docs/scale.md](../docs/scale.md).
+no run on one machine had explained. None put a block in two hands. Later figures are on [another page](performance/machines-0.4.0.md).
 
 ## A packet for each call
 

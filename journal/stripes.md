@@ -55,6 +55,6 @@ Encrypted values of 2 to 32 MiB from 32 workers, in good GB/s, one run each.
 | 20 GiB, 8 | 1 | 6.8 | 9.2 |
 | 32 GiB, 16 | 1; 10 | 1.6; 1.9 | 7.4; 5.5 |
 
-In the last row Tenure used 3 to 4 of its cores and the sockets 6 to 7, so other work probably had the rest. That does not explain the ratio, and the run was not repeated.
+In the last row Tenure used 3 to 4 of its cores and the sockets 6 to 7, so other work probably had the rest. That does not explain the ratio. [On a machine of its own](performance/release-0.5.0.md) it was 65 to 70%, with one read for each write.
 
 Against 0.4.0, taking turns, 1 KiB ran at 0.29/0.31 against 0.31/0.32 GB/s over rings, with ranges that overlap, and at 0.06 against 0.05 encrypted. At 16 KiB each median was higher.

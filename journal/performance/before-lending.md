@@ -1,6 +1,6 @@
 # Figures from before idle room was lent
 
-These are of commits `4ce9266` and `6ff1c4a`, on quiet machines, and of `9514ee6`, on a disturbed one. [The performance page](../../docs/performance.md) has the later ones.
+These are of commits `4ce9266` and `6ff1c4a`, on quiet machines, and of `9514ee6`, on a disturbed one. [The performance page](figures-0.4.0.md) has the later ones.
 The losses of programs that evict when refused led to [lending](../water-level.md), and the three `full-*` workloads were then tuned on.
 The runs are in [full-pool.txt](full-pool.txt), [full-pool-disturbed.txt](full-pool-disturbed.txt) and [plain.txt](plain.txt).
 

@@ -1,6 +1,6 @@
 # Measuring release 0.3.0
 
-[The performance page](../../docs/performance.md) has the figures. This page has what they leave out.
+[The performance page](figures-0.4.0.md) has the figures. This page has what they leave out.
 
 ## The example workloads against 0.2.0
 

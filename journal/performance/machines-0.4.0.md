@@ -1,19 +1,4 @@
-# On separate machines
-
-## Running a workload
-
-`scripts/machines.py` runs a workload across machines whose clocks are in step, and which each have the build. `plan` writes one folder for all of them. It holds every
-key, so use it only to measure. Copy it to every machine, and give each the same `run` command with its own name. The first manager's machine collects the results on
-port 7399, checks the promises, and prints the report with each kind of daemon's cores.
-
-```sh
-python3 scripts/machines.py plan day workloads/network-day.toml --devices d0 d1 d2 d3 --managers m0 m1 --hosts h{0..15}
-python3 scripts/machines.py run day --me "$(hostname)" --start 1800000000   # a minute from now, as `date +%s` counts
-```
-
-`--target echo` and `--target noop` measure the floors, `--reserve` and `--replace` are [the benchmark's](contributors/benchmark.md), and `--bin` picks another build.
-The report, with the daemons' cores, is also in `results/report.json`. The faults are yours to cause. Name the host machines that you
-will harm with `--hit`, and give a machine that lost power its `run` command again.
+# The figures on separate machines that were published with 0.4.0
 
 ## Method
 
@@ -68,7 +53,7 @@ No call timed out. While the pool filled, a take's p99 was 3.8 ms, and 9.2 ms in
 **A saturated network costs time, and no claims.** With each device's link held to 90 Mbit/s, where the full phase alone needs over 100, 78% of inserts timed out. No host was fenced, and nothing leaked.
 
 **While 208 hosts lost power and came back,** in one run of `inserts/hall-reboot.toml`, the others' takes had a p99 of 8.0 ms, against 4.6 ms before, and 406 ms in the worst second. Of 16 million, 27 timed out.
-In the 6 s after that phase the p99 was 21 ms. Two of the 16 devices took 11 and 12 s to free a fenced host's blocks, which breaks promise 4. That run had no [packed frames](formats/wire.md#packed-frames) or [`sweep` request](formats/wire.md#sweeps).
+In the 6 s after that phase the p99 was 21 ms. Two of the 16 devices took 11 and 12 s to free a fenced host's blocks, which breaks promise 4. That run had no [packed frames](../../docs/formats/wire.md#packed-frames) or [`sweep` request](../../docs/formats/wire.md#sweeps).
 With them it takes under 2 s at a quarter of this size on one machine, but they have not run at this size on separate machines.
 
 ## Flat out
@@ -84,7 +69,7 @@ Cores are not the limit. A worker can take no more than its reserve while it awa
 
 ## The history check
 
-[The history check](contributors/history-check.md#on-separate-machines) ran with `--inserts` on 9 machines of 2 cores: 5 hosts, 2 devices and 2 managers. In 160 s and 17 faults,
+[The history check](../../docs/contributors/history-check.md#on-separate-machines) ran with `--inserts` on 9 machines of 2 cores: 5 hosts, 2 devices and 2 managers. In 160 s and 17 faults,
 hosts and devices lost power, were paused and were cut off, a manager lost power, workers were killed, and a host was fenced. `--skew` was 50 ms.
 
 Its 846,241 calls exercised 57 of the 163 rules, and all of those held.
