@@ -59,5 +59,5 @@ A CAS never meets the queue. It took 361 ns (348 to 409) against 345 (332 to 355
 ```sh
 mkdir ../old && git archive c1818ccc | tar -x -C ../old
 git archive e058ec53 bench ':!bench/testbed.cc' | tar -x -C ../old && make -C ../old
-python3 scripts/measure.py --build ../old/build --fit overload:encrypted
+python3 scripts/measure.py --build ../old/build --fit bytes/overload:encrypted
 ```

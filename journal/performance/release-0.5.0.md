@@ -67,3 +67,18 @@ The cache over rings clearly misses, and the plug-ins do for large values. C and
 The aim was 80% of the bare limit. With one read for each write, encrypted TCP reached 70, 68 and 65% of bare sockets, and rings 59, 56 and 50% of bare copies. Both missed.
 
 The devices used 8.0 of their 10 cores in every encrypted run, where the bare server used all 10. So a count of threads may be the limit. That was not tested.
+
+## On a disturbed machine
+
+These three rounds, at 411cfbb5, lost 14 to 92 s each to other guests. They settle no aim, and need repeating. All were encrypted.
+
+| Load | Aim | Round 1 | 2 | 3 |
+|---|---|---|---|---|
+| Ten reads for each write, over bare sockets | 80% | 67% | 100% | 72% |
+| 256 MiB with a round trip of 2 ms: writes/reads, GB/s | 80% of the next row | 3.30/4.37 | 2.34/3.65 | 1.94/3.79 |
+| Four bare sockets on that path | | 3.95/4.06 | 3.76/3.81 | 3.43/3.93 |
+| Goodput at twice the capacity, over the best phase's | 90% | 91% | 78% | 98% |
+| Light hosts' take p99 meanwhile, over that with no bulk traffic | 2 | 15 | 13 | 1.4 |
+| Their time until written | 2 | 13 | 12 | 4.8 |
+
+Overload with deaths did not run. Two workloads are named `overload`, and `measure.py` takes whichever the file system lists first. Name it `bytes/overload`.
