@@ -71,3 +71,8 @@ That was one run. Two earlier ones collapsed to 11 to 19% held, as 0.4.0 did, wh
 The other collapsed while the pool was first filling, with six requests an operation. **Only the rule for lateness applies before room is short,** so a roomy pool on starved cores can probably still collapse.
 
 Large inserts, and those refused three times, still ask every device. On the simulated clock, holdings dip to 89% as an overload begins. `half-reboot.toml` has not been run.
+
+## Two leads
+
+- While a worker is swamped, each refusal lowers its ceiling to about what it holds, and nothing raises it. So it may follow its own losses down, which would explain the debt that is paid twice and the collapses. Keeping the two ceilings apart would end that. This is from reading, and untried.
+- The long form of `AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind` failed at 2282ecbe: the newcomer had 89.2% of its share, and needs 90%.

@@ -18,3 +18,12 @@ No cause is known for the earlier failures of a short history, of the test of ba
 |---|---|---|
 | `test_a_holder_reads_nothing_once_a_siblings_store_is_lost` | An idle worker loads once a second. If the bystander did so in the lost past, its host was rightly fenced. With 3 s of lost past that happened on both transports, and on neither if it was paused | The test pauses it |
 | `test_a_manager_whose_disk_hangs_stops_when_told`, under TSan | `spdlog::shutdown` destroyed the logger while other threads ran | The manager ends only the pool that writes the messages |
+| `test_an_absent_host_joins_in_a_later_phase` | Probably that holdings are read just after a phase, when the next has begun | The host stays away for one phase more |
+| `test_whole_claims_are_written_and_read_back`, under TSan | No write ended within its 500 ms | It runs in the release build only |
+| `test_a_list_that_takes_many_requests_arrives_whole`, under TSan | Its closing release of 640,000 blocks took over 10 s | That release has 60 s |
+| `test_a_miss_from_the_lost_past_leaves_no_earlier_values_bytes_in_the_buffer` | Probably that the keeper's probe fell in the lost past, which fences the host | An untouched buffer passes, if the host was fenced |
+
+These failed once each on overloaded cores, and have no known cause:
+
+- `test_a_path_that_loses_only_large_replies_is_named`. Its agent fell silent, was fenced, and logged nothing more. It passed 60 runs of 60 afterwards.
+- `LimitsTest.StalledTransfersThatHoldAllTheMemoryMakeWay/Ring`, under TSan.

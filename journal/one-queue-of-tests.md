@@ -1,0 +1,23 @@
+# One queue of tests
+
+**The problem.** CI took 25 to 35 minutes, and tests with deadlines failed by chance beside compilers, fuzzers and clang-tidy. They also shared ports and `/dev/shm`.
+The target is 15 minutes on 32 cores with warm caches.
+
+**Built.**
+
+- All compiling comes first. Then the tests of all four builds share one queue, in batches of twelve, on five eighths of the cores. Unit tests, the simulation and tests that compile have the rest.
+- Each batch has a network namespace and a `/dev/shm` of its own.
+- clang-tidy remembers each file that passed, by a hash of all that it includes.
+
+| Step, on 32 cores | Nearly cold | Warm |
+|---|---|---|
+| Four builds, together | 384 s | 1 s |
+| Lint, beside the fuzzers | 241 s | 126 s, after a change to the worker's headers |
+| The newest Python, and the demo | 31 s | 12 s |
+
+**The wrong guess** was that tests on real processes mostly wait. That holds in the release build, where all of them took 81 s with 64 workers. Under a sanitizer they keep 20 cores busy for about six minutes a build.
+In one sample, over half of that CPU was Python's own, which runs on the sanitizer's allocator.
+
+**Not tried:** larger batches, so that Python starts less often; and new first seeds for the planted bugs, ten of which now search for 15 to 60 s.
+
+**CI cannot share the machine.** Beside eight other builds, its own had not ended after 20 minutes.
