@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the tests of one or more builds. `make test` calls it.
 
-Tests on real processes mostly wait, and have deadlines. So those of all builds share one queue with more
+Tests on real processes have deadlines. So those of all builds share one queue with fewer
 workers than cores, and whatever keeps a core busy runs on other cores.
 """
 
@@ -110,7 +110,7 @@ def main() -> None:
     LOGS.mkdir(parents=True)
 
     began = time.monotonic()
-    busy, quiet = ThreadPoolExecutor(1), ThreadPoolExecutor(max(2, 2 * len(quiet_cores) - 2))
+    busy, quiet = ThreadPoolExecutor(1), ThreadPoolExecutor(max(2, len(quiet_cores) * 7 // 10))
     jobs: list[Future[Result]] = []
     on_clusters = options.flavors if options.only != "unit" else []
     try:
