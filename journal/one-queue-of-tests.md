@@ -21,3 +21,5 @@ In one sample, over half of that CPU was Python's own, which runs on the sanitiz
 **Not tried:** larger batches, so that Python starts less often; and new first seeds for the planted bugs, ten of which now search for 15 to 60 s.
 
 **CI cannot share the machine.** Beside eight other builds, its own had not ended after 20 minutes.
+
+**Two tests for each core was too many.** With 38 batches on 20 cores, one run under TSan had 3 failures and the next had 8, nearly all of deadlines. The queue now has 14 workers there. No whole run has been timed since.

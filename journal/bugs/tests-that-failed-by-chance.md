@@ -27,3 +27,11 @@ These failed once each on overloaded cores, and have no known cause:
 
 - `test_a_path_that_loses_only_large_replies_is_named`. Its agent fell silent, was fenced, and logged nothing more. It passed 60 runs of 60 afterwards.
 - `LimitsTest.StalledTransfersThatHoldAllTheMemoryMakeWay/Ring`, under TSan.
+
+Twelve tests failed within four minutes of one run, on full cores. None of their causes is confirmed.
+
+- Four unit tests of the log, and two tests of its commands. Where they show times, those differ by 2 or 7 ms, as if the machine's clock had been stepped.
+- `test_faults_on_hosts[shm]` reported that **two fenced workers could still write.** The audit found no violation, and all 19 late writes were rejected. The benchmark converts a fence's time by an offset that it takes once, so such a step would explain it.
+- A short history, in which `tenure quota --timeout 2s` did not complete for 120 s.
+- `test_a_waiting_claim_moves_on_from_a_device_whose_holder_ignores_requests`, whose first holder had no request.
+- Three that missed a deadline: an accept beside a dead device, a read of 48 MiB, and gets on a slow link.
