@@ -6,8 +6,8 @@ The builds ran in turn, three times each, and a figure is the median with its ra
 A latency runs from when the call was due, so it includes the load generator's lateness. `noop` is the generator alone, and `echo` is the transport with a server that only replies.
 The benchmark scores a claim that is [refused with room](../../docs/contributors/benchmark.md#the-report) as 10 s, so a p99 of "10 s" means that over 1% were.
 
-Other pages have the figures for [separate machines](machines-0.4.0.md), [placement](../../docs/contributors/placement.md#figures), [the device](../../docs/operators/memory.md#speed),
-[threads and Python](../../docs/users/api.md#speed) and [the cache](../../docs/users/cache.md#speed-and-packing). [The policy's page](../../docs/contributors/shares.md#what-is-promised) says how soon shares settle.
+Other pages have the figures for [separate machines](machines-0.4.0.md), [placement](../../docs/contributors/placement.md#figures), [the device](../../docs/contributors/timing-parts.md#a-device),
+[threads and Python](../../docs/contributors/timing-parts.md#python) and [the cache](../../docs/users/cache.md#speed-and-packing). [The policy's page](../../docs/contributors/shares.md#what-is-promised) says how soon shares settle.
 
 ## A full pool, and failing hosts
 
