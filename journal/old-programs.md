@@ -14,4 +14,6 @@ The handshakes of 0.3.0's daemons and commands are byte for byte those of 0.4.0,
 
 **Not chosen.** Raising the protocol's version would have refused all of them at once, and 0.4.0 too, whose pools must upgrade while they run. The agent could refuse a worker by the version that it names, but that is a second place for one rule.
 
+**A second reading** found two things left over, which have gone too: the device answered releases by tag for workers of 0.3.0, at a cost to every load, and the guard let workers of 0.2.0 store `wanted_at`.
+
 **What stays,** since it reads what was stored: the migrations of the memory, the log, the policy and the cache's index, and requests by size that have no `order`, which can stand in a running pool for a day.

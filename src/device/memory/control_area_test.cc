@@ -54,7 +54,6 @@ TEST_F(ControlAreaTest, HeadRecordFieldsHaveTheirOwnWriters) {
     if (offset == offsetof(HeadRecord, beat) || offset == offsetof(HeadRecord, grace_until)) {
       expected = "aw/aw";
     }
-    if (offset == offsetof(HeadRecord, wanted_at)) expected = "w/w";
     EXPECT_EQ(writers(layout.heads.at(0) + offset), expected) << offset;
   }
 }

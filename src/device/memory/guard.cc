@@ -87,11 +87,9 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (caller.role == Role::kWorker) {
     const Address own = layout.records.at(Layout::slot_index(caller.head, caller.slot));
     if (address == own + offsetof(WorkerRecord, held) && within(own, own + sizeof(WorkerRecord))) return true;
-    const Address want = layout.requests.at(raw(caller.head)) +
-                         (kRequestAreaBytes - kOldWantsBytes + raw(caller.slot) * sizeof(uint64_t));
-    const Address wanted_at = record + offsetof(HeadRecord, wanted_at);
-    if (within(want, want + sizeof(uint64_t)) || within(wanted_at, wanted_at + sizeof(DeviceTime)))
-      return true;
+    const Address answer = layout.requests.at(raw(caller.head)) +
+                           (kRequestAreaBytes - kOldWantsBytes + raw(caller.slot) * sizeof(uint64_t));
+    if (within(answer, answer + sizeof(uint64_t))) return true;
   }
   // Workers beat for their host while its agent is stopped.
   if (within(record + offsetof(HeadRecord, beat), record + offsetof(HeadRecord, swept))) return true;
