@@ -116,8 +116,8 @@ TEST(Library, ACallThatATimerHasEndedStaysDone) {
   library::SharedLoop& driver = parts.driver;
   for (unsigned round = 0; round < 10; ++round) {
     std::array<library::CallerFlag, 2> flags;
-    library::SharedLoop::BlockingCall leader(flags[0]);
-    library::SharedLoop::BlockingCall follower(flags[1]);
+    library::SharedLoop::Call leader(flags[0]);
+    library::SharedLoop::Call follower(flags[1]);
     std::jthread following;
     const Runtime::Timer timer = driver.loop.after(0s, [&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
       driver.finish(leader);

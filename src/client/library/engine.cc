@@ -92,7 +92,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
     const MutexLock lock(shared_loop_.mutex);
     begin_joining(options, socket);
   }
-  if (const Wait wait = perform(joined_); wait.thrown) std::rethrow_exception(wait.thrown);
+  if (const Wait wait = await(joined_); wait.thrown) std::rethrow_exception(wait.thrown);
   const MutexLock lock(shared_loop_.mutex);
   join_deadline_ = {};
   stragglers_ = {};
@@ -114,8 +114,7 @@ void Engine::close(Timeout timeout, bool interruptible) {
       shared_loop_.finish(closed_);
     });
   }
-  const Wait wait =
-      !interruptible || shared_loop_.wait(closed_, next_interrupt_check()) ? Wait() : await(closed_);
+  const Wait wait = interruptible ? await(closed_) : Wait();
   if (wait.thrown && inert()) std::rethrow_exception(wait.thrown);
   if (!wait.done) prompt([](worker::WorkerCore& core) { core.end_close(); });
   shared_loop_.wait(closed_);
@@ -143,10 +142,14 @@ Instant Engine::next_interrupt_check() const {
 }
 
 Engine::Wait Engine::perform(SharedLoop::BlockingCall& call) {
-  return shared_loop_.perform(call, next_interrupt_check()) ? Wait() : await(call);
+  return shared_loop_.perform(call, next_interrupt_check()) ? Wait() : await_overdue(call);
 }
 
-Engine::Wait Engine::await(SharedLoop::BlockingCall& call) {
+Engine::Wait Engine::await(SharedLoop::Call& call) {
+  return shared_loop_.wait(call, next_interrupt_check()) ? Wait() : await_overdue(call);
+}
+
+Engine::Wait Engine::await_overdue(SharedLoop::Call& call) {
   do {
     try {
       const OnShortage programs(OnShortage::kThrow);

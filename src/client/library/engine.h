@@ -248,8 +248,8 @@ class Engine : public std::enable_shared_from_this<Engine> {
   Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(shared_loop_.mutex);
   Instant next_interrupt_check() const;
   Wait perform(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
-  // For a call that has begun. Another thread may end such a call at any time, so it must not be posted.
-  Wait await(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  Wait await(SharedLoop::Call& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  Wait await_overdue(SharedLoop::Call& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   // Returns the one that it replaces.
   std::shared_ptr<Listener> set_listener(Listener listener) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   void tell_listener(const ReleaseRequest& request) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
@@ -268,8 +268,8 @@ class Engine : public std::enable_shared_from_this<Engine> {
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;
   CallerFlag closed_flag_;
-  SharedLoop::BlockingCall joined_{joined_flag_};
-  SharedLoop::BlockingCall closed_{closed_flag_};
+  SharedLoop::Call joined_{joined_flag_};
+  SharedLoop::Call closed_{closed_flag_};
   std::string join_obstacle_ ABSL_GUARDED_BY(shared_loop_.mutex) = "no answer";
   Runtime::Timer join_deadline_ ABSL_GUARDED_BY(shared_loop_.mutex);
   Runtime::Timer stragglers_ ABSL_GUARDED_BY(shared_loop_.mutex);

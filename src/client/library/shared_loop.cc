@@ -93,7 +93,7 @@ bool SharedLoop::perform(BlockingCall& call, Instant until) {
   return wait(call, until);
 }
 
-bool SharedLoop::wait(BlockingCall& call, Instant until) {
+bool SharedLoop::wait(Call& call, Instant until) {
   do {
     const MutexLock lock(mutex);
     taking_over_ = false;
@@ -103,7 +103,7 @@ bool SharedLoop::wait(BlockingCall& call, Instant until) {
 }
 
 // Turns the loop until the call is done or `until` has come. False if another thread is turning it instead.
-bool SharedLoop::lead(BlockingCall& call, Instant until) {
+bool SharedLoop::lead(Call& call, Instant until) {
   caller_expected_ = true;
   begin_posted();
   std::erase(followers_, &call.flag_);
@@ -126,7 +126,7 @@ bool SharedLoop::lead(BlockingCall& call, Instant until) {
 
 // Waits while another thread turns the loop. True if the call is done; otherwise this thread must take the
 // lock.
-bool SharedLoop::follow(BlockingCall& call, Instant until) {
+bool SharedLoop::follow(Call& call, Instant until) {
   Instant now = loop.now();
   const Instant spin_until = loop.replies_are_quick() && spinner.allowed(now) ? now + kLongestSpin : now;
   spinner.reset(now);
@@ -190,7 +190,7 @@ void SharedLoop::begin_posted() {
   }
 }
 
-void SharedLoop::finish(BlockingCall& call) {
+void SharedLoop::finish(Call& call) {
   loop.hurry();
   finished_.push_back(&call.flag_);
   // Setting a flag that another core polls is slow, and several that are set together take no longer than

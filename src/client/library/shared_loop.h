@@ -22,18 +22,29 @@ namespace tenure::library {
 
 class SharedLoop {
  public:
-  class BlockingCall {
+  // What a thread can wait for. Once it has begun, another thread may end it at any time, so it cannot be
+  // posted: that would make a follower of a flag that is done.
+  class Call {
    public:
-    explicit BlockingCall(CallerFlag& flag) : flag_(flag) {}
-    virtual ~BlockingCall() = default;
+    explicit Call(CallerFlag& flag) : flag_(flag) {}
     bool done() const { return flag_.done(); }
 
    private:
     friend class SharedLoop;
-    // Runs once, under the lock, on whichever thread has it. It must lead to SharedLoop::finish.
-    virtual void begin(Duration /*queued*/) noexcept {}
-
     CallerFlag& flag_;
+  };
+
+  // One that the loop begins.
+  class BlockingCall : public Call {
+   public:
+    using Call::Call;
+    virtual ~BlockingCall() = default;
+
+   private:
+    friend class SharedLoop;
+    // Runs once, under the lock, on whichever thread has it. It must lead to SharedLoop::finish.
+    virtual void begin(Duration queued) noexcept = 0;
+
     Instant posted_at_;
   };
 
@@ -48,7 +59,7 @@ class SharedLoop {
   // Begins the call and waits for it. Returns whether it is done, as opposed to `until` having come.
   bool perform(BlockingCall& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
   // The same for a call that has begun.
-  bool wait(BlockingCall& call, Instant until = Instant::max()) ABSL_LOCKS_EXCLUDED(mutex);
+  bool wait(Call& call, Instant until = Instant::max()) ABSL_LOCKS_EXCLUDED(mutex);
   // Runs `begin`, and then turns the loop for the asynchronous calls that it made, until `done` or `until`.
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until)
       ABSL_LOCKS_EXCLUDED(mutex);
@@ -60,7 +71,7 @@ class SharedLoop {
   }
 
   // The call may be destroyed as soon as this has marked it done.
-  void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void finish(Call& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
   // Takes the lock for an asynchronous call, and returns how long that took.
   Duration lock_to_start() ABSL_EXCLUSIVE_LOCK_FUNCTION(mutex);
@@ -94,8 +105,8 @@ class SharedLoop {
   static constexpr size_t kMostPosted = 64;
 
   bool post(BlockingCall& call);
-  bool lead(BlockingCall& call, Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
-  bool follow(BlockingCall& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
+  bool lead(Call& call, Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool follow(Call& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
   bool wins_vacant_loop();
   bool turning() const { return turner_.load() != std::thread::id(); }
   bool may_turn() const { return !turning() || turner_.load() == std::this_thread::get_id(); }
