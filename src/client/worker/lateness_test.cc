@@ -21,7 +21,7 @@ class LateDevices : public testing::Test {
     }
   }
   void stall(size_t device) {
-    pool.lag[device] = 250ms;
+    pool.lag[device] = 201ms;  // just past the limit
     pool.pass(20ms);
     pool.lag[device] = 0s;
     pool.pass(300ms);
