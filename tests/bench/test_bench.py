@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BENCH, ROOT, TROUBLE, is_running, native_env, run, wait_until
+from harness import BENCH, ROOT, TROUBLE, UNDER_TSAN, is_running, native_env, run, wait_until
 
 QUICK = ROOT / "workloads" / "quick"
 PERCENTILES = {"p50", "p99", "p999", "max"}
@@ -24,6 +24,9 @@ FIGURES |= {"unanswered", "round_trips_per_op", "cas_failed_share", "held_share_
 FIGURES |= {"at_once_share", "stock_share", "packets_per_op"}
 RACK = '[pool]\nsize = "4GiB"\n[hosts]\ncount = 2\nworkers = 2\n'
 SINGLE = RACK + '[[claim]]\nname = "one"\nblocks = [1, 1]\ntouch_share = 0.2\n'
+BARE_SOCKETS = pytest.mark.skipif(
+    UNDER_TSAN, reason="TSan cannot see that clients order the server's threads"
+)
 
 
 @pytest.fixture
@@ -197,9 +200,8 @@ def test_other_targets_take_the_same_calls(bench, workload, arguments):
         "--encrypt --reserve=auto",
         "--transport=shm",
         "--target=copy --stripes=2",
-        # Only their clients order the bare server's threads, and ThreadSanitizer cannot see that.
-        pytest.param("--target=sockets", marks=pytest.mark.release_only),
-        pytest.param("--target=sockets --encrypt --stripes=3", marks=pytest.mark.release_only),
+        pytest.param("--target=sockets", marks=BARE_SOCKETS),
+        pytest.param("--target=sockets --encrypt --stripes=3", marks=BARE_SOCKETS),
         "--target=valkey",
     ],
 )

@@ -23,6 +23,7 @@ BUILD = Path(os.environ.get("TENURE_BUILD", ROOT / "build")).resolve()
 TENURE = BUILD / "bin" / "tenure"
 BENCH = BUILD / "bin" / "tenure-bench"
 BLOCK = 2 << 20
+UNDER_TSAN = "libtsan" in os.environ.get("LD_PRELOAD", "")
 
 sys.path.insert(0, str(BUILD / "python"))
 os.environ["PYTHONPATH"] = str(BUILD / "python")

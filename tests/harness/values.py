@@ -9,14 +9,13 @@ from pathlib import Path
 
 import pytest
 
+from harness import UNDER_TSAN
 from releases import build
 
 KIB, MIB = 1 << 10, 1 << 20
 REAL_SIZES = [643 * KIB, int(3.12 * MIB), 32 * MIB + 28]
 
-forks = pytest.mark.skipif(
-    "libtsan" in os.environ.get("LD_PRELOAD", ""), reason="TSan allows a forked child no threads"
-)
+forks = pytest.mark.skipif(UNDER_TSAN, reason="TSan allows a forked child no threads")
 
 
 def value_of(key, size):
