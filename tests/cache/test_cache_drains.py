@@ -158,6 +158,26 @@ def test_a_drained_host_passes_its_shared_values_on(configure, open_cache, trans
     cluster.audit()
 
 
+@pytest.mark.parametrize("fault", ["device restarts", "device pauses", "heir restarts"])
+def test_a_fault_in_a_hosts_drain_costs_no_value(configure, open_cache, fault):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    values = fill(leaver, 200)
+    assert heir.set("own", b"value")
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: heir.stats().values > 1)
+    if fault == "heir restarts":
+        restart_keeper(cluster, heir)
+    elif fault == "device restarts":
+        cluster.devices[0].restart()
+    else:
+        with paused(cluster.devices[0]):
+            assert not watch(lambda: leaver.stats().evictions, 7)
+    cluster.wait_attached()
+    cluster.tenure("host", "drain", 0, "--wait", "90s")
+    assert has_all(open_cache(cluster, 1, shared=True), values)
+
+
 def test_a_full_heir_keeps_the_values_that_were_used_last(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     leaver, heir = open_cache(cluster, shared=True), open_cache(cluster, 1, shared=True, capacity=8 * MIB)

@@ -6,9 +6,11 @@ namespace tenure::cache {
 namespace {
 
 constexpr uint64_t kBatchBytes = 64 << 20;
-constexpr Duration kReceiptComesWithin = 20s;
-constexpr Duration kFirstReceiptComesWithin = 5s;
-constexpr int kMostStrikes = 2;  // batches in a row of which an heir takes no bytes
+constexpr Duration kTryAgainAfter = 1s;
+// Tries count only while some device answers, so an outage of the pool costs none.
+constexpr int kMostTries = 30;
+constexpr int kMostFirstTries = 5;
+constexpr int kMostStrikes = 2;  // batches in a row for which an heir has no room
 
 }  // namespace
 
@@ -29,15 +31,20 @@ Bequest::Bequest(Lines& lines, const Index& index) : lines_(lines), index_(index
 
 bool Bequest::step() {
   const DeviceSet prompt = lines_.prompt();
+  const Instant now = lines_.loop().now();
   for (auto& [head, heir] : heirs_) {
-    const Duration limit = heir.has_answered ? kReceiptComesWithin : kFirstReceiptComesWithin;
-    if (heir.ticket != 0 && lines_.loop().now() > heir.sent_at + limit) strike_out(heir);
+    if (prompt.none() || now < heir.next_try || (heir.ticket == 0 && values_.empty())) continue;
+    if (heir.strikes >= kMostStrikes || ++heir.tries > (heir.has_answered ? kMostTries : kMostFirstTries)) {
+      values_.insert(values_.begin(), heir.batch.begin(), heir.batch.end());
+      heir = {.strikes = kMostStrikes};
+      continue;
+    }
+    if (heir.ticket == 0) make_offer(heir);
+    heir.next_try = now + kTryAgainAfter;
+    lines_.send(*members(prompt).begin(), Op::kLetter,
+                write_letter({.ticket = heir.ticket, .to = {head, kKeepersBox}}, heir.offer));
   }
   std::erase_if(heirs_, [](const auto& heir) { return heir.second.strikes >= kMostStrikes; });
-  for (auto& [head, heir] : heirs_) {
-    if (heir.ticket == 0 && !values_.empty() && prompt.any())
-      send_batch(head, heir, *members(prompt).begin());
-  }
   const auto has_batch = [](const auto& heir) { return !heir.second.batch.empty(); };
   if (!heirs_.empty() && (!values_.empty() || std::ranges::any_of(heirs_, has_batch))) return true;
   if (const size_t total = std::exchange(total_, 0))
@@ -45,10 +52,9 @@ bool Bequest::step() {
   return false;
 }
 
-void Bequest::send_batch(Head head, Candidate& heir, size_t device) {
-  heir.sent_at = lines_.loop().now();
+void Bequest::make_offer(Candidate& heir) {
   heir.ticket = lines_.loop().random() | 1;
-  Bytes note = copy_of(bytes_of(Ask{Errand::kInherit}));
+  heir.offer = copy_of(bytes_of(Ask{Errand::kInherit}));
   for (uint64_t bytes = 0;
        heir.has_answered && !values_.empty() && bytes < kBatchBytes && heir.batch.size() < kMostAsked;
        values_.pop_front()) {
@@ -57,44 +63,36 @@ void Bequest::send_batch(Head head, Candidate& heir, size_t device) {
     const Heirloom value{{entry.hash[0], entry.hash[1]},
                          entry.space,
                          entry.size,
-                         std::max<Duration>(heir.sent_at - index_.last_use(ref.id()), 0s)};
+                         std::max<Duration>(lines_.loop().now() - index_.last_use(ref.id()), 0s)};
     if (const uint64_t word = entry.state; !ref.is_current(word) || !state::is_visible(word)) continue;
-    append(note, bytes_of(value));
+    append(heir.offer, bytes_of(value));
     bytes += value.size;
     heir.batch.push_back({ref, value.size});
   }
-  lines_.send(device, Op::kLetter, write_letter({.ticket = heir.ticket, .to = {head, kKeepersBox}}, note),
-              this, [this, head](const ReplyView& reply) {
-                if (reply.status != Status::kOk && heirs_.contains(head)) strike_out(heirs_[head]);
-              });
 }
 
-void Bequest::take_receipt(const Delivery& receipt, ByteView declined) {
+void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
   const auto found = heirs_.find(receipt.from.head);
   if (found == heirs_.end() || found->second.ticket != receipt.ticket) return;
-  found->second.has_answered = true;
-  take_back(found->second, read_all<uint32_t>(declined));
-  step();
-}
-
-void Bequest::take_back(Candidate& heir, std::span<const uint32_t> places) {
-  heir.strikes += places.empty() ? 0 : 1;
-  for (uint32_t place = 0; place < heir.batch.size(); ++place) {
-    if (std::ranges::count(places, place) > 0) {
+  Candidate& heir = found->second;
+  const std::vector<Decline> declined = read_all<Decline>(declines);
+  bool took = false;
+  for (size_t place = 0; place < heir.batch.size(); ++place) {
+    if (std::ranges::count(declined, place, &Decline::place) > 0) {
       values_.push_back(heir.batch[place]);  // last, since it may fit nowhere
       continue;
     }
     ++taken_;
     index_.withdraw(heir.batch[place].entry);  // so its blocks go back, and the operator sees progress
-    if (heir.batch[place].size > 0) heir.strikes = 0;
+    took |= heir.batch[place].size > 0;
   }
+  if (took || std::ranges::all_of(declined, &Decline::for_room)) {
+    heir = {.strikes = took ? 0 : heir.strikes + (declined.empty() ? 0 : 1)};
+  }
+  heir.has_answered = true;
   heir.batch.clear();
   heir.ticket = 0;
-}
-
-void Bequest::strike_out(Candidate& heir) {
-  values_.insert(values_.begin(), heir.batch.begin(), heir.batch.end());
-  heir = {.strikes = kMostStrikes};
+  step();
 }
 
 }  // namespace tenure::cache

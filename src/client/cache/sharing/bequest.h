@@ -14,12 +14,10 @@ class Bequest {
  public:
   Bequest(Lines& lines, const Index& index);
   Bequest(const Bequest&) = delete;
-  ~Bequest() { lines_.forget(this); }
 
   // True while there is more to do.
   bool step();
-  // `declined` lists places in that ticket's batch.
-  void take_receipt(const Delivery& receipt, ByteView declined);
+  void take_receipt(const Delivery& receipt, ByteView declines);
 
  private:
   struct Value {
@@ -29,14 +27,14 @@ class Bequest {
   struct Candidate {
     uint64_t ticket = 0;  // of the batch that it has
     std::vector<Value> batch;
-    Instant sent_at{};
+    Bytes offer;  // of that batch. It is repeated until it is answered
+    Instant next_try{};
     bool has_answered = false;  // until then its batches are empty
+    int tries = 0;              // since it last took or refused something
     int strikes = 0;
   };
 
-  void send_batch(Head head, Candidate& heir, size_t device);
-  void take_back(Candidate& heir, std::span<const uint32_t> places);
-  void strike_out(Candidate& heir);
+  void make_offer(Candidate& heir);
 
   Lines& lines_;
   const Index& index_;

@@ -52,8 +52,8 @@ void Heir::run(const std::stop_token& stop) {
   }
 }
 
-std::vector<uint32_t> Heir::take(Lines& lines, const Offer& offer, const Interrupted& interrupted) {
-  std::vector<uint32_t> lacking;
+std::vector<Decline> Heir::take(Lines& lines, const Offer& offer, const Interrupted& interrupted) {
+  std::vector<uint16_t> lacking;
   std::vector<KeyHash> hashes;
   std::deque<Bytes> buffers;
   std::deque<std::span<std::byte>> rooms;
@@ -76,20 +76,24 @@ std::vector<uint32_t> Heir::take(Lines& lines, const Offer& offer, const Interru
   lines.wait();
   inquire(lines, board_, hints, Errand::kGet, sought, offer.letter.from.head);
 
-  std::vector<uint32_t> declined;
+  std::vector<Decline> declined;
   KeeperLink keeper(agent_socket_);
   for (size_t at = 0; at < sought.size(); ++at) {
-    const bool stored = sought[at].finding == Finding::kEnclosed &&
-                        store(keeper, offer.values[lacking[at]], sought[at], offer.came_at, interrupted);
-    stored ? held.push_back(at) : declined.push_back(lacking[at]);
+    const Stored stored =
+        sought[at].finding == Finding::kEnclosed
+            ? store(keeper, offer.values[lacking[at]], sought[at], offer.came_at, interrupted)
+            : Stored::kFailed;
+    // A device that is away may have the room.
+    const bool for_room = stored == Stored::kNoRoom && lines.prompt() == lines.in_pool();
+    stored == Stored::kWhole ? held.push_back(at) : declined.push_back({lacking[at], for_room});
   }
   index_.header().lacking_hints |= hints.publish(std::move(held)).to_ullong();
   return declined;
 }
 
 // The keeper abandons a reservation that is left unfinished.
-bool Heir::store(KeeperLink& keeper, const Heirloom& value, const Sought& got, Instant offered_at,
-                 const Interrupted& interrupted) {
+Heir::Stored Heir::store(KeeperLink& keeper, const Heirloom& value, const Sought& got, Instant offered_at,
+                         const Interrupted& interrupted) {
   const KeeperRequest request{.verb = Verb::kReserve,
                               .index = index_.header().id,
                               .space = value.space,
@@ -97,20 +101,20 @@ bool Heir::store(KeeperLink& keeper, const Heirloom& value, const Sought& got, I
   const EntryRef reserved =
       keeper.ask<EntryRef>(request, bytes_of(Wanted{value.hash, value.size}), kTimeout, interrupted)[0];
   const std::optional<Location> location = reserved ? index_.locate(reserved) : std::nullopt;
-  if (!location) return false;
+  if (!location) return Stored::kNoRoom;
   const ByteView bytes = got.parts[0];
   ValueMover<const std::byte>::Value moving{&*location, {&bytes, 1}};
   ValueMover<const std::byte>::move(worker_, {&moving, 1}, kTimeout, interrupted);
-  if (moving.outcome != Moved::kWhole) return false;
+  if (moving.outcome != Moved::kWhole) return Stored::kFailed;
   index_.note_digest(*location, got.digest);
-  if (!index_.finish(reserved)) return false;
+  if (!index_.finish(reserved)) return Stored::kFailed;
 
   // It keeps its age, so that cold values do not push out the heir's hot ones.
   std::atomic<uint64_t>& used = index_.entry(reserved.id()).used;
   const uint64_t age =
       static_cast<uint64_t>(value.idle.count()) + (Instant::clock::now() - offered_at).count();
   if (uint64_t now = used; now < kUnfinished) used.compare_exchange_strong(now, now - std::min(now, age));
-  return true;
+  return Stored::kWhole;
 }
 
 }  // namespace tenure::cache

@@ -26,10 +26,11 @@ class Heir {
   };
 
   void run(const std::stop_token& stop);
-  // Returns the places of the values that the host still lacks.
-  std::vector<uint32_t> take(Lines& lines, const Offer& offer, const Interrupted& interrupted);
-  bool store(KeeperLink& keeper, const Heirloom& value, const Sought& got, Instant offered_at,
-             const Interrupted& interrupted);
+  // Returns the values that the host still lacks.
+  std::vector<Decline> take(Lines& lines, const Offer& offer, const Interrupted& interrupted);
+  enum class Stored : uint8_t { kWhole, kNoRoom, kFailed };
+  Stored store(KeeperLink& keeper, const Heirloom& value, const Sought& got, Instant offered_at,
+               const Interrupted& interrupted);
 
   const std::filesystem::path agent_socket_;
   Worker& worker_;

@@ -14,7 +14,7 @@ enum class Errand : uint64_t {
   kGet,
   kErase,
   kInherit,  // Heirlooms follow
-  kReceipt,  // its answer. The places of those that were declined follow, as uint32_t
+  kReceipt,  // its answer. Declines follow
 };
 
 // To a keeper. AskedKeys follow, as a rule.
@@ -37,6 +37,12 @@ struct Heirloom {
   NamespaceId space{};
   uint64_t size = 0;
   Duration idle{};  // since its last use
+};
+
+// An heirloom that was not taken.
+struct Decline {
+  uint16_t place = 0;     // in the offer
+  uint16_t for_room = 0;  // or else something failed, and it is worth another try
 };
 
 enum class Finding : uint32_t {
