@@ -1,5 +1,5 @@
 // An OfferCleaner that ends an overdue offer says so in the party of the `unused` state, which names nobody.
-// The device then logs an event and counts it. An older device takes it for any other withdrawal.
+// The device then logs an event and counts it.
 #pragma once
 
 #include "core/protocol/records.h"

@@ -26,7 +26,7 @@ void Request::keep_in_all(Slot slot, Epoch epoch, BlockCount blocks) {
 }
 
 Address answer_of(const Layout& layout, Head head, Slot slot) {
-  return layout.requests.at(raw(head)) + (kRequestAreaBytes - kOldWantsBytes + raw(slot) * sizeof(Answer));
+  return layout.requests.at(raw(head)) + (kRequestAreaBytes - kAnswersBytes + raw(slot) * sizeof(Answer));
 }
 
 // Those that have ended count too, so that an answer outlasts them.

@@ -35,7 +35,7 @@ struct Request {
   std::optional<BlockCount> kept_in_all(Slot slot, Epoch epoch) const;
   void keep_in_all(Slot slot, Epoch epoch, BlockCount blocks);
 };
-inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - kOldWantsBytes) / sizeof(Request);
+inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - kAnswersBytes) / sizeof(Request);
 // Every worker polls, so it loads only these until they have all been needed. A request takes the first place
 // that is free, and leaves its traces there.
 inline constexpr size_t kFewPlaces = 3;

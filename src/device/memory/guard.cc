@@ -88,7 +88,7 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
     const Address own = layout.records.at(Layout::slot_index(caller.head, caller.slot));
     if (address == own + offsetof(WorkerRecord, held) && within(own, own + sizeof(WorkerRecord))) return true;
     const Address answer = layout.requests.at(raw(caller.head)) +
-                           (kRequestAreaBytes - kOldWantsBytes + raw(caller.slot) * sizeof(uint64_t));
+                           (kRequestAreaBytes - kAnswersBytes + raw(caller.slot) * sizeof(uint64_t));
     if (within(answer, answer + sizeof(uint64_t))) return true;
   }
   // Workers beat for their host while its agent is stopped.
