@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the tests of one or more builds. `make test` calls it.
 
-Tests on real processes have deadlines. So those of all builds share one queue with fewer
-workers than cores, and whatever keeps a core busy runs on other cores.
+Tests on real processes have deadlines. So those under a sanitizer have fewer workers than
+cores, the others, which mostly wait, run beside them, and whatever keeps a core busy has other cores.
 """
 
 import argparse
@@ -110,7 +110,9 @@ def main() -> None:
     LOGS.mkdir(parents=True)
 
     began = time.monotonic()
-    busy, quiet = ThreadPoolExecutor(1), ThreadPoolExecutor(max(2, len(quiet_cores) * 7 // 10))
+    busy = ThreadPoolExecutor(1)
+    sanitized = ThreadPoolExecutor(max(2, len(quiet_cores) * 7 // 10))
+    plain = ThreadPoolExecutor(len(quiet_cores) // 2) if divided else sanitized
     jobs: list[Future[Result]] = []
     on_clusters = options.flavors if options.only != "unit" else []
     try:
@@ -122,6 +124,7 @@ def main() -> None:
             wait(jobs)
         for flavor in on_clusters:
             tests = collect(flavor, "not compiles", options.pytest)
+            quiet = sanitized if flavor.endswith("san") else plain
             batches = -(-len(tests) // BATCH)
             for batch in range(batches):  # dealt like cards, since slow tests are neighbours
                 arguments = options.pytest + tests[batch::batches]
@@ -132,7 +135,7 @@ def main() -> None:
                 flush=True,
             )
     finally:
-        for queue in (busy, quiet):
+        for queue in (busy, sanitized, plain):
             queue.shutdown(wait=False, cancel_futures=True)
     sys.exit(not report([job.result() for job in jobs]))
 
