@@ -35,3 +35,6 @@ Twelve tests failed within four minutes of one run, on full cores. None of their
 - A short history, in which `tenure quota --timeout 2s` did not complete for 120 s.
 - `test_a_waiting_claim_moves_on_from_a_device_whose_holder_ignores_requests`, whose first holder had no request.
 - Three that missed a deadline: an accept beside a dead device, a read of 48 MiB, and gets on a slow link.
+
+That waiting claim's test assumed which device is tried first. That follows the order of two refusals, and was the other in 20 runs of 96 on busy cores. The first guess, that claims had strayed to the wrong device, was wrong. Now whichever holder is asked first ignores it.
+A test of sweeps read `status` before its restarted device answered, and so counted the other device alone.

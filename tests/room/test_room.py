@@ -90,17 +90,20 @@ def test_a_waiting_claim_gets_room_from_behind_its_own_hosts_small_ones(configur
 
 def test_a_waiting_claim_moves_on_from_a_device_whose_holder_ignores_requests(configure):
     cluster = configure(devices=2, hosts=3, size="8GiB").start()
-    deaf, willing = cluster.connect(0), cluster.connect(1)
-    ignored, requests = deaf.release_requests(), willing.release_requests()
-    # Each leaves 148 blocks of its device free, and the waiter's usual device is the first.
-    pinned, held = deaf.claim(1900), [willing.claim(4) for _ in range(475)]
+    workers = [cluster.connect(head) for head in range(2)]
+    # Each leaves 148 blocks of its device free. Whichever is asked first ignores its requests.
+    holders = {worker.release_requests(): worker.claim(1900) for worker in workers}
+    ignored = None
     with concurrent.futures.ThreadPoolExecutor() as threads:
         waiter = threads.submit(cluster.connect(2).claim, 200, wait=True, timeout=30)
         while not waiter.done():
-            if request := requests.get(0.01):
-                held = [claim for claim in held if claim.id not in request.claims]
-    assert waiter.result().blocks[0] >= 2048
-    assert ignored.get(0).claims == [pinned.id]
+            for requests, claim in holders.items():
+                if (request := requests.get(0.01)) and request.blocks:
+                    assert request.claims == [claim.id]
+                    ignored = ignored or claim
+                    if claim is not ignored:
+                        claim.release_blocks(request.blocks)
+    assert waiter.result().blocks[0] // 2048 != ignored.blocks[0] // 2048
 
 
 def test_a_cache_yields_its_hosts_quota_to_a_hand_over(configure):
