@@ -71,6 +71,16 @@ class Cache {
       }
     }
   }
+  // As a manager of a full pool does until it has heard of a drain.
+  Task<> count_all_devices() {
+    for (;; co_await sleep(pool, kLookInterval)) {
+      Figures figures{.polled = device::kStart + pool.now().time_since_epoch(),
+                      .counted = (1U << pool.rigs.size()) - 1};
+      figures.shares.fill(Figures::kNoShare);
+      for (const device::Rig& rig : pool.rigs)
+        rig.manager.send_store(rig.layout.figures.at(0), encode_figures(figures, pool.rigs.size()));
+    }
+  }
   // As a release request does.
   void ask_for(const Handle& claim) {
     std::vector<PoolBlock> blocks;
@@ -464,6 +474,18 @@ TEST(Take, IsAskedForNoVictimWhileTheCacheLiesOnADrainingDevice) {
     EXPECT_EQ(cache.core.stock().take(4, cache.pool.uptime(), true).lack, 0) << count;
     cache.core.attend();
   }
+}
+
+TEST(Insert, EndsOneVictimOnADeviceWhoseDrainTheFiguresDoNotYetShow) {
+  Cache cache(2);
+  for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
+  const Task<> managing = cache.count_all_devices();
+  cache.fill({4});
+  cache.pool.pass(1s);
+  cache.drain(0);
+  const size_t before = cache.held.size();
+  for (int count = 0; count < 20; ++count, cache.pool.pass(2ms)) ASSERT_FALSE(cache.insert({4}));
+  EXPECT_LE(before - cache.held.size(), 1);
 }
 
 TEST(Take, PaysNothingForAnotherThreadsHopelessClaim) {

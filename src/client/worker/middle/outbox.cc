@@ -124,7 +124,7 @@ BlockCount Outbox::earmarked() const {
 }
 
 BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
-  if (held_.size() == 0 || session_.runtime().now() < frees_until_) return 0;
+  if (held_.size() == 0 || !may_renew()) return 0;
   const std::span<const TableEntry> oldest = held_.all().first(std::min(blocks, spare()));
   const auto apart = [](const TableEntry& one, const TableEntry& next) {
     return one.block + 1 != next.block;

@@ -45,6 +45,7 @@ class Outbox {
   void expect_renewal() { renewed_at_ = session_.runtime().now(); }
   // For a second, held blocks are only freed.
   void stop_renewing();
+  bool may_renew() const { return session_.runtime().now() >= frees_until_; }
   // Until then, the worker's blocks in that place are freed as it lets go of them, and not renewed.
   void vacate(Block first, BlockCount blocks, Instant until);
 
