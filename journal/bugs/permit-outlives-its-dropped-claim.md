@@ -19,3 +19,5 @@ and [the attempt at that](take-reads-an-earlier-raw-store.md) refused all 50 sto
 **The second fix.** A drop [marks its permits in a file](../raw-stores-and-permits.md#dropped-permits) that the host's workers share, and each access by permit looks there first.
 
 **Tests.** `LettingGo.ADroppedClaimsPermitFailsAndItsBlockIsFreeByThen`, `Library.ADroppedClaimsPermitFailsInASibling` and `test_raw_stores.py`.
+
+**A release that timed out had the same gap,** since only a drop wrote to the file, and it passed over a claim that had been let go. Now every release does, of a whole claim or of some blocks. It costs one write, and only for a claim that has issued a permit.

@@ -159,3 +159,21 @@ def test_a_drop_ends_the_permits_of_all_its_blocks_and_revives_none(configure):
     with cuts.cut("worker", owner.slot):
         del small, large
         assert all(is_dead(permit, sibling) for permit in permits)
+
+
+@pytest.mark.parametrize("way", ["release", "release_many", "release_blocks"])
+def test_a_release_that_times_out_still_ends_its_permits(configure, way):
+    cluster = configure(hosts=1)
+    cuts = Cuts(cluster)
+    owner = cluster.start().connect(0)
+    sibling, claim = cluster.connect(0), owner.claim(2)
+    first, second = claim.permit(0), claim.permit(1)
+    with cuts.cut("worker", owner.slot):
+        with pytest.raises(tenure.Unavailable):
+            if way == "release":
+                claim.release(timeout=0.05)
+            elif way == "release_many":
+                owner.release_many([claim], timeout=0.05)
+            else:
+                claim.release_blocks(claim.blocks[:1], timeout=0.05)
+        assert (is_dead(first, sibling), is_dead(second, sibling)) == (True, way != "release_blocks")

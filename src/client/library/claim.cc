@@ -18,6 +18,7 @@ auto accessing(Holding* handle, uint64_t offset, worker::Buffer buffer) {
 
 auto releasing(Holding* handle) {
   return [=](WorkerCore& core, Timeout left, worker::Done<bool> done) {
+    library::Engine::of(*handle)->dropped_permits().end(*handle);
     core.release(handle, left, std::move(done));
     return worker::Cancel();
   };
@@ -25,6 +26,7 @@ auto releasing(Holding* handle) {
 
 auto releasing(Holding* handle, std::span<const uint64_t> blocks) {
   return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
+    library::Engine::of(*handle)->dropped_permits().end(*handle, blocks);
     core.release_part(handle, blocks, left, std::move(done));
     return worker::Cancel();
   };

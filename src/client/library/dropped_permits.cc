@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <set>
 
 #include "client/library/cancellation.h"
 
@@ -38,19 +39,27 @@ Permit DroppedPermits::issue(Holding& holding, size_t index) const {
   return permit;
 }
 
-void DroppedPermits::end(Holding& holding) const {
-  // In these cases the blocks may be another claim's by now.
-  if (holding.permits.exchange(Holding::Permits::kEnded) == Holding::Permits::kEnded || holding.let_go ||
-      holding.tenancy->session.lost()) {
-    return;
-  }
-  std::array<uint64_t, 128> marks{};  // of a run of blocks, which go in one write
+void DroppedPermits::end_all(Holding& holding) const {
+  if (holding.permits.exchange(Holding::Permits::kEnded) == Holding::Permits::kIssued)
+    end_those(holding, [](uint64_t /*block*/) { return true; });
+}
+
+void DroppedPermits::end(const Holding& holding, std::span<const uint64_t> blocks) const {
+  if (holding.permits != Holding::Permits::kIssued) return;
+  const std::set named(blocks.begin(), blocks.end());
+  end_those(holding, [&named](uint64_t block) { return named.contains(block); });
+}
+
+void DroppedPermits::end_those(const Holding& holding, absl::FunctionRef<bool(uint64_t)> named) const {
+  if (holding.let_go || holding.tenancy->session.lost()) return;  // the blocks may be another claim's by now
+  std::array<uint64_t, 128> marks{};                              // of a run of blocks, which go in one write
   uint64_t first = 0;
   size_t count = 0;
   for (size_t index = 0; index < holding.entries.size(); ++index) {
     const Permit permit = permit_for(holding, holding.entries[index]);
     // The mark of a gap's block may be another claim's. A hand-over's gaps have no word.
-    if (permit.word == 0 || (holding.released_in_part && !holding.holds(index))) continue;
+    if (permit.word == 0 || (holding.released_in_part && !holding.holds(index)) || !named(permit.block))
+      continue;
     if (count == marks.size() || permit.block != first + count) {
       put(std::exchange(first, permit.block), std::span(marks).first(std::exchange(count, 0)));
     }

@@ -1,9 +1,12 @@
-// Tells a host's workers at once which permits a drop has ended, though the device hears of it only later.
+// Tells a host's workers at once which permits a drop or a release has ended, though the device hears of it
+// only later.
 //
 // They share a file from their agent, with 8 bytes for each block. It is not mapped, so that it takes no
 // address space, and a full file system kills nobody. Where it fails, the device alone judges. Any thread may
 // use this.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 
@@ -18,11 +21,16 @@ class DroppedPermits {
   void use(Fd file);
 
   Permit issue(worker::Holding& holding, size_t index) const;
-  // Ends the permits of a claim that is about to be dropped.
-  void end(worker::Holding& holding) const;
+  // Ends the permits of a claim that is about to be let go, or of some of its blocks.
+  void end(worker::Holding& holding) const {
+    if (holding.permits == worker::Holding::Permits::kIssued) end_all(holding);
+  }
+  void end(const worker::Holding& holding, std::span<const uint64_t> blocks) const;
   bool has(const Permit& permit) const;
 
  private:
+  void end_all(worker::Holding& holding) const;
+  void end_those(const worker::Holding& holding, absl::FunctionRef<bool(uint64_t block)> named) const;
   void put(uint64_t first_block, std::span<const uint64_t> marks) const;
 
   Fd file_;

@@ -122,7 +122,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   BlockCount evicted() const { return stock_.evicted(); }
   void drop(worker::Stock::Drop drop) {
     if (inert()) return;
-    if (drop.holding->permits == worker::Holding::Permits::kIssued) dropped_permits_.end(*drop.holding);
+    dropped_permits_.end(*drop.holding);
     if (const worker::Stock::Duty duty = stock_.drop(drop); duty.wake) wake();
   }
   void wake() {
