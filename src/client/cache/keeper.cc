@@ -99,17 +99,21 @@ std::unique_ptr<Index> open_index(const Path& agent_socket, bool damaged) {
 
 class Keeper {
  public:
-  Keeper(const Path& agent_socket, Worker& worker, bool damaged)
+  // `is_enrolled` is the worker's, which outlasts a damaged index.
+  Keeper(const Path& agent_socket, Worker& worker, bool damaged, bool& is_enrolled)
       : agent_socket_(agent_socket),
+        is_enrolled_(is_enrolled),
         index_(open_index(agent_socket, damaged)),
         index_file_(keeper_file(agent_socket, "index")),
         holder_(worker, *index_),
-        store_(*index_, holder_, holder_.take_over()),
+        store_(*index_, holder_, take_over(worker)),
         lender_(agent_socket, worker, *index_, store_.loans()),
         upkeep_(loop_, worker, *index_, holder_, store_, lender_) {
     spdlog::info("serving head {} at {}, with {} values", worker.head(), socket_path().string(),
                  store_.values());
   }
+  Keeper(const Keeper&) = delete;
+  ~Keeper() { is_enrolled_ |= lender_.has_started(); }
 
   // `service_lock` is for a keeper that was started on demand.
   void serve(const Fd* service_lock) {
@@ -119,7 +123,7 @@ class Keeper {
     const WatchedFile socket_file(socket_path());
     bool removed = false;
     {
-      if (store_.has_shared_values()) lender_.start();
+      if (is_enrolled_) lender_.start();
       Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_, lender_);
       bool stopped = false;
       const Fd signals = net::stop_signal_fd();
@@ -156,7 +160,20 @@ class Keeper {
  private:
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
+  // Only the offers keep the host on the rolls between two keepers. With none, only empty values are left.
+  std::map<BlockId, Permit> take_over(Worker& worker) {
+    std::vector<EntryRef> shared;
+    index_->for_each_entry([&](EntryId id, uint64_t word) {
+      if (state::is_visible(word) && is_shared(index_->entry(id).space)) shared.emplace_back(id, word);
+    });
+    if (!shared.empty() && !std::exchange(is_enrolled_, true)) enrol(worker);
+    std::map<BlockId, Permit> held = holder_.take_over();
+    if (held.empty()) std::ranges::for_each(shared, [this](EntryRef value) { index_->withdraw(value); });
+    return held;
+  }
+
   const Path agent_socket_;
+  bool& is_enrolled_;
   net::Loop loop_;
   const std::unique_ptr<Index> index_;
   const WatchedFile index_file_;
@@ -213,9 +230,9 @@ void run_keeper(const Path& named_socket, bool on_demand) {
   net::block_stop_signals();
   Worker worker = join_agent(agent_socket);
   // Without its lock, it is a later keeper that has retired the index.
-  for (bool damaged = false; lock_file.stands(); damaged = true) {
+  for (bool damaged = false, is_enrolled = false; lock_file.stands(); damaged = true) {
     try {
-      Keeper(agent_socket, worker, damaged).serve(on_demand ? &service_lock : nullptr);
+      Keeper(agent_socket, worker, damaged, is_enrolled).serve(on_demand ? &service_lock : nullptr);
       break;
     } catch (const std::out_of_range& error) {
       spdlog::warn("the index is damaged, so the cache starts empty: {}", error.what());

@@ -45,4 +45,7 @@ inline constexpr uint64_t kLeastHintBuckets = 1 << 16;
 enum class ClearEpoch : uint64_t {};
 inline constexpr uint64_t kClearEpochs = 1 << 20;  // namespaces that hash alike share one
 
+// A bit for each member that may hold shared values, even if its keeper does not listen just now.
+using KeeperRoll = std::array<uint64_t, kMaxHeads / 64>;
+
 }  // namespace tenure

@@ -18,6 +18,7 @@ inline constexpr Duration kLettersLapseAfter = 10s;  // in which their receiver 
 // A host numbers its own boxes. A connection that listens at one takes it from any earlier connection, and
 // every letter from or to that one has ended by the time of the reply.
 enum class BoxNumber : uint16_t {};
+inline constexpr BoxNumber kKeepersBox{0};
 
 struct BoxAddress {
   Head head{};

@@ -1,10 +1,22 @@
 #include "device/memory/cache_area.h"
 
 namespace tenure::device {
+namespace {
 
-CacheArea::CacheArea(const Memory& memory, Staging& staging, const Members& members)
+Identity identity_of(const Caller& who) {
+  return {.incarnation = who.incarnation,
+          .epoch = who.epoch,
+          .head = who.head,
+          .role = who.role,
+          .slot = who.slot};
+}
+
+}  // namespace
+
+CacheArea::CacheArea(const Memory& memory, Staging& staging, const Gate& gate, const Members& members)
     : memory_(memory),
       staging_(staging),
+      gate_(gate),
       members_(members),
       words_(memory.map(memory.plan().cache_area)),
       backed_(memory.plan().cache_area.bytes / kPageBytes) {}
@@ -22,11 +34,38 @@ uint64_t* CacheArea::word_at(Address address) {
 Status CacheArea::load(const Call& call, const Range& range, std::span<std::byte> out) {
   const Status status = call.verdict(members_.has(call.caller));
   staging_.note(call, call.record(Op::kLoad, status, raw(range.address), range.length));
+  if (status == Status::kOk && memory_.layout().keepers.contains(range.address)) {
+    Answer(out).append(roll());
+    return status;
+  }
   for (Answer words(out); status == Status::kOk && words.size() < out.size();) {
     const uint64_t* word = word_at(range.address + words.size());
     words.append(word != nullptr ? get(*word) : 0);
   }
   return status;
+}
+
+void CacheArea::enrol(const Caller& keeper) {
+  const MutexLock lock(enrolling_);
+  if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk)
+    memory_.tokens(keeper.head).keeper = keeper;
+}
+
+// A keeper gives before it ends, and the next enrols before it accepts. So the order of these looks matters.
+KeeperRoll CacheArea::roll() {
+  KeeperRoll roll{};
+  const MutexLock lock(enrolling_);
+  for (Head head{}; raw(head) < get(memory_.superblock().heads_backed); head = head + 1) {
+    Caller& keeper = memory_.tokens(head).keeper;
+    if (!keeper.is_attached() || !members_.has(keeper)) continue;
+    if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk ||
+        get(memory_.head(head).offered) > 0) {
+      roll[raw(head) / 64] |= uint64_t{1} << raw(head) % 64;
+    } else {
+      keeper.incarnation = {};  // or other workers' offers would bring it back
+    }
+  }
+  return roll;
 }
 
 bool CacheArea::allows(const Caller& caller, const Cas& cas) const {

@@ -1,6 +1,9 @@
-// The pool-wide cache's epochs and hints. A page gets its memory when a member first touches it.
+// The pool-wide cache's epochs and hints, and its roll of keepers. A page gets its memory when a member first
+// touches it.
 #pragma once
 
+#include "core/base/mutex.h"
+#include "device/memory/gate.h"
 #include "device/memory/members.h"
 #include "device/memory/staging.h"
 
@@ -8,22 +11,27 @@ namespace tenure::device {
 
 class CacheArea {
  public:
-  CacheArea(const Memory& memory, Staging& staging, const Members& members);
+  CacheArea(const Memory& memory, Staging& staging, const Gate& gate, const Members& members);
 
   // REQUIRES: whole records of one region.
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   void swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses);
+  // Its host is on the roll while that worker lives, and then while it may have left its blocks to the next.
+  void enrol(const Caller& keeper);
 
  private:
   uint64_t* word_at(Address address);  // null if it has no memory and can get none, and so is 0
   bool allows(const Caller& caller, const Cas& cas) const;
+  KeeperRoll roll();
 
   const Memory& memory_;
   Staging& staging_;
+  const Gate& gate_;
   const Members& members_;
   const Mapping words_;
   const SparseArray<bool> backed_;   // by page, as far as this process knows
   std::array<SpinLock, 256> locks_;  // so that a CAS's record can come before its effect
+  Mutex enrolling_;                  // for every head's keeper
 };
 
 }  // namespace tenure::device

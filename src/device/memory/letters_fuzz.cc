@@ -74,8 +74,8 @@ class Fuzzer : public Rig {
 
   void touch_hints(const Correspondent& party) {
     const std::array places{layout.clear_epochs.start, layout.cache_hints.start,
-                            layout.cache_hints.at(layout.cache_hints.count - 1)};
-    const Address address = places.at(small(2)) + number(256);
+                            layout.cache_hints.at(layout.cache_hints.count - 1), layout.keepers.start};
+    const Address address = places.at(small(3)) + number(256);
     const Status status = small(1) == 0 ? party.load(address, number(256)).status()
                                         : party.swap({Cas{address, number(), number()}});
     insist(status != Status::kOk || !layout.is_cache_area(address) ||

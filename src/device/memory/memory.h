@@ -92,6 +92,7 @@ struct alignas(kPageBytes) HeadTokens {
   uint64_t slots_lease;          // as one of `leases`, for those slots
   Incarnation keyed;             // not the live one, if a server of an earlier version let that attach
   Incarnation testified;         // its agent testifies, so its workers wait for that after a start
+  Caller keeper;                 // the worker that last listened at the keeper's box: see cache_area.h
 };
 
 // The counts of one stripe of a worker's link for bulk. They are its trunk's seat's.

@@ -96,6 +96,7 @@ Status PostOffice::listen(const Session& session, BoxNumber number) {
     stop_listening(*box);
     box->number_ = number;
     listening_[address] = box;
+    if (number == kKeepersBox) cache_area_.enrol(Caller::of(session.identity));
   }
   lanes_.drain(Lanes::Concern::kEveryone);  // a piece may be being read
   return Status::kOk;

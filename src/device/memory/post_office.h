@@ -7,6 +7,7 @@
 #pragma once
 
 #include "core/base/mutex.h"
+#include "device/memory/cache_area.h"
 #include "device/memory/gate.h"
 #include "device/memory/latency.h"
 #include "device/memory/letter_box.h"
@@ -21,8 +22,14 @@ class PostOffice {
   static constexpr size_t kMostBytesEach = 8 << 20;  // in the notes and ranges of one host's waiting letters
 
   PostOffice(Lanes& lanes, Staging& staging, const Gate& gate, const Members& members, Table& table,
-             Latency& latency)
-      : lanes_(lanes), staging_(staging), gate_(gate), members_(members), table_(table), latency_(latency) {}
+             Latency& latency, CacheArea& cache_area)
+      : lanes_(lanes),
+        staging_(staging),
+        gate_(gate),
+        members_(members),
+        table_(table),
+        latency_(latency),
+        cache_area_(cache_area) {}
 
   // REQUIRES: a well-formed kListen, kLetter or kRecall.
   GateVerdict run(const Call& call, const Session& session, Op op, ByteView payload);
@@ -61,6 +68,7 @@ class PostOffice {
   const Members& members_;
   Table& table_;
   Latency& latency_;
+  CacheArea& cache_area_;
   DeviceTime tended_at_{};
 
   Mutex mutex_;  // never held while a block is read

@@ -180,7 +180,19 @@ TEST_F(Letters, AreForMembersAlone) {
   for (const Client& other : {Client(outsider_), manager}) {
     EXPECT_EQ(other.load(layout.cache_hints.start, sizeof(HintBucket)).status(), kDenied);
     EXPECT_EQ(other.swap(layout.clear_epochs.start, 0, 1), kDenied);
+    EXPECT_EQ(other.load(layout.keepers.start, sizeof(KeeperRoll)).status(), kDenied);
   }
+}
+
+TEST_F(Letters, TheRollHasTheMembersWhoseKeepersLiveThoughTheyDoNotListen) {
+  outsider_.listen();
+  for (Correspondent* each : {&ann_, &bob_, &outsider_}) each->box.reset();
+  open();
+  const Client bob = connect(bob_.identity());
+  EXPECT_EQ(bob.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b11});
+  EXPECT_EQ(bob.swap(layout.keepers.start, 0b11, 0), kBadRequest);
+  ASSERT_EQ(fence(ann_), kOk);
+  EXPECT_EQ(bob.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b10});
 }
 
 TEST_F(Letters, AHintNamesItsWriterAnEpochNeverFallsAndBothOutliveTheServer) {

@@ -15,6 +15,7 @@ class AnswerWriter {
       AnswerPart part{.key = at, .finding = Finding::kEnclosed};
       std::optional<Finding> finding;
       for (int attempts = 0; attempts < kAttempts && !finding; ++attempts) finding = answer(keys[at], part);
+      if (ask_.errand == Errand::kErase && index_.header().bequeaths != 0) finding.reset();
       part.finding = finding.value_or(Finding::kOutOfReach);
       if (part.length == 0) letter_through(via_).parts.push_back(part);
     }

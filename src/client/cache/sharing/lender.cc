@@ -17,6 +17,8 @@ constexpr Duration kRest = 50ms;
 constexpr Duration kRestBetweenBatches = 10ms;
 // A connection that only listens would never find out that the device's machine has gone.
 constexpr Duration kProbeEvery = 2s;
+// An erasure may have passed an heir before the last value reached it.
+constexpr Duration kBequestLingers = 2s;
 
 class Desk : private Lines::Reader {
  public:
@@ -32,16 +34,19 @@ class Desk : private Lines::Reader {
   Desk(const Desk&) = delete;
   ~Desk() override { loans_.on_want(nullptr); }
 
-  void serve(const std::stop_token& stop, std::atomic<bool>& listens, std::atomic<bool>& bequeathing) {
+  void serve(const std::stop_token& stop, std::atomic<bool>& bequeathing,
+             const std::function<void(std::vector<uint64_t>)>& note_eras) {
     const std::stop_callback wake(stop, [this] { ring(); });
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
       lines_.begin({kPatience, kPatience, [stop] { return stop.stop_requested(); }});
-      listens = true;
+      note_eras(lines_.prompt().any() ? lines_.eras() : std::vector<uint64_t>());
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
         for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
       }
+      if (bequeathing) bequeathed_at_ = loop.now();
+      index_.header().bequeaths = loop.now() < bequeathed_at_ + kBequestLingers ? 1 : 0;
       if (bequeathing && !(bequest_ ? *bequest_ : bequest_.emplace(lines_, index_)).step()) {
         bequest_.reset();
         bequeathing = false;
@@ -124,6 +129,7 @@ class Desk : private Lines::Reader {
   HintUpkeep hints_;
   Heir heir_;
   std::optional<Bequest> bequest_;
+  Instant bequeathed_at_ = Instant::min();
   const Fd bell_ = make_eventfd();
   const std::unique_ptr<net::Loop::Watch> watch_ =
       lines_.loop().watch(bell_.get(), [this] { recall_wanted(); });
@@ -133,25 +139,43 @@ class Desk : private Lines::Reader {
 
 }  // namespace
 
-bool Lender::start() {
+void enrol(Worker& worker) {
+  const Instant end = Instant::clock::now() + kDefaultOfferLifetime;
+  for (Lines lines(worker, std::nullopt); Instant::clock::now() < end; std::this_thread::sleep_for(kRest)) {
+    lines.begin({kPatience, kPatience, [] { return false; }});
+    if (lines.prompt().any() || lines.refusal()) return;
+  }
+}
+
+void Lender::start() {
   try {
     if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Lender::run, this));
   } catch (const std::system_error&) {
-    return true;  // The process is at its limit of threads. Sets go on, and each tries again.
+    // The next set tries again.
   }
-  return listens_;
+}
+
+bool Lender::answers_for(const Location& value) const {
+  const MutexLock lock(mutex_);
+  for (const PermitRun& run : value.runs) {
+    if (std::ranges::count(eras_, run.permit.era) == 0) return false;
+  }
+  return !eras_.empty();
 }
 
 void Lender::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lender");
+  const auto note_eras = [this](std::vector<uint64_t> eras) {
+    const MutexLock lock(mutex_);
+    eras_ = std::move(eras);
+  };
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
       (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_))
-          .serve(stop, listens_, bequeathing_);
+          .serve(stop, bequeathing_, note_eras);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());
-      listens_ = true;
       bequeathing_ = false;
       std::this_thread::sleep_for(kPatience);
     }

@@ -7,13 +7,21 @@
 
 namespace tenure::cache {
 
+// Puts the keeper on the devices' rolls before it has a lender. It must then start one, or no erasure gets
+// its answer.
+void enrol(Worker& worker);
+
 class Lender {
  public:
   Lender(std::filesystem::path agent_socket, Worker& worker, const Index& index, Loans& loans)
       : agent_socket_(std::move(agent_socket)), worker_(worker), index_(index), loans_(loans) {}
 
-  // True once it listens at every device that answers.
-  bool start();
+  // It does nothing if the process is at its limit of threads.
+  void start();
+  // Whether it listens, and has tried each of the value's devices in that era. Until then, other hosts might
+  // neither get the value nor erase it.
+  bool answers_for(const Location& value) const;
+  bool has_started() const { return thread_.joinable(); }
   // REQUIRES: no more room will be reserved, since its letters may outlive it.
   void stop() { thread_ = {}; }
 
@@ -28,7 +36,8 @@ class Lender {
   Worker& worker_;
   const Index& index_;
   Loans& loans_;
-  std::atomic<bool> listens_ = false;
+  mutable Mutex mutex_;
+  std::vector<uint64_t> eras_ ABSL_GUARDED_BY(mutex_);  // none while it listens nowhere
   std::atomic<bool> bequeathing_ = false;
   std::jthread thread_;
 };

@@ -75,8 +75,8 @@ class Lines::Line : private Link::Observer {
   bool has_handlers() const {
     return std::ranges::any_of(awaited_, [](const Awaited& awaited) { return awaited.handler != nullptr; });
   }
-  bool is_of(uint64_t era) const {
-    return credential_ && (raw(credential_->identity.device) ^ raw(credential_->identity.incarnation)) == era;
+  uint64_t era() const {
+    return credential_ ? raw(credential_->identity.device) ^ raw(credential_->identity.incarnation) : 0;
   }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
@@ -205,10 +205,16 @@ uint64_t Lines::pool_bytes() const {
              : (grant_.devices.back().first_block + grant_.devices.back().blocks) * kBlockBytes;
 }
 
+std::vector<uint64_t> Lines::eras() const {
+  std::vector<uint64_t> eras(lines_.size());
+  std::ranges::transform(lines_, eras.begin(), &Line::era);
+  return eras;
+}
+
 std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) const {
   for (const size_t device : members(in_pool_)) {
     const uint64_t block = run.permit.block - grant_.devices[device].first_block;
-    if (block >= grant_.devices[device].blocks || !lines_[device]->is_of(run.permit.era)) continue;
+    if (block >= grant_.devices[device].blocks || lines_[device]->era() != run.permit.era) continue;
     return std::pair(device,
                      Range{Address{block * kBlockBytes + run.offset}, run.length, Word(run.permit.word)});
   }

@@ -19,7 +19,6 @@ namespace tenure::cache {
 using worker::DeviceSet;
 using worker::members;
 
-inline constexpr BoxNumber kKeepersBox{0};
 inline constexpr unsigned kBoxesPerSlot = 8;
 
 class Lines {
@@ -56,6 +55,7 @@ class Lines {
   DeviceSet prompt() const;  // where it listens, and no reply is overdue
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
+  std::vector<uint64_t> eras() const;  // of its credentials
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.

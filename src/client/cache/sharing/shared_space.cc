@@ -4,6 +4,7 @@
 #include "client/cache/parts.h"
 #include "client/cache/reading.h"
 #include "client/cache/sharing/epochs.h"
+#include "client/cache/sharing/erasure.h"
 #include "client/cache/sharing/inquiry.h"
 #include "client/cache/writing.h"
 
@@ -210,13 +211,15 @@ std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys)
   std::vector<std::optional<bool>> outcomes(keys.size());
   in_batches(host, keys, Hinted::kAll, [&](Batch& batch) {
     std::vector<bool> was_here(batch.count);
+    bool may_pass_on = false;
     const bool has_index = host.erase_in(options_, [&](const Index& index) {
       for (size_t at = 0; at < batch.count; ++at) was_here[at] = index.erase({batch.hashes[at], id_});
+      may_pass_on = index.header().bequeaths != 0;
     });
-    const std::vector<Sought> found = batch.ask_holders(Errand::kErase);
-    for (size_t at = 0; at < batch.count && has_index; ++at) {
-      if (found[at].finding != Finding::kOutOfReach)
-        outcomes[batch.first + at] = was_here[at] || found[at].finding == Finding::kThere;
+    const std::vector<Finding> found = erase_elsewhere(batch.lines, batch.board, batch.hashes);
+    for (size_t at = 0; at < batch.count && has_index && !may_pass_on; ++at) {
+      if (found[at] != Finding::kOutOfReach)
+        outcomes[batch.first + at] = was_here[at] || found[at] == Finding::kThere;
     }
   });
   return outcomes;

@@ -52,6 +52,14 @@ TEST_F(Lending, AValueOnADeviceThatTheAskerLacksKeepsItsHint) {
   EXPECT_EQ(answer(Errand::kGet, shared_name("k"), 0b10).letters.at(0).parts.at(0).finding, kOutOfReach);
 }
 
+TEST_F(Lending, AKeeperThatBequeathsErasesButPromisesNothing) {
+  ASSERT_TRUE(put(shared_name("k"), 100));
+  index->header().bequeaths = 1;
+  for (int asks = 0; asks < 2; ++asks)
+    EXPECT_EQ(answer(Errand::kErase, shared_name("k")).letters.at(0).parts.at(0).finding, kOutOfReach);
+  EXPECT_EQ(answer(Errand::kFind, shared_name("k")).letters.at(0).parts.at(0).finding, kAbsent);
+}
+
 // One key, with room for eight bytes, is asked of head 1.
 class Asking : public testing::Test {
  protected:

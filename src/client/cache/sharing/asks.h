@@ -1,0 +1,33 @@
+// Sends asks to holders' keepers, and waits for their answers.
+#pragma once
+
+#include "client/cache/sharing/answers.h"
+#include "client/cache/sharing/switchboard.h"
+
+namespace tenure::cache {
+
+class Asks : private Lines::Reader {
+ public:
+  Asks(Lines& lines, Errand errand);
+  Asks(const Asks&) = delete;
+  ~Asks() override;
+
+  DeviceSet prompt() const { return prompt_; }  // as holders are told
+  // `on_absence` runs if that keeper does not listen at the device. REQUIRES: at most kMostAsked keys.
+  void send(Head holder, size_t device, std::span<Sought* const> keys, std::function<void()> on_absence = {});
+  // Gives every key that was sent a finding, and shuns the holders that stayed silent.
+  void finish(Switchboard& board);
+
+ private:
+  void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) override {
+    answers_.take(device, delivery, bytes);
+  }
+  void on_break(size_t device) override { answers_.cut_short(device); }
+
+  Lines& lines_;
+  const Errand errand_;
+  const DeviceSet prompt_ = lines_.prompt();
+  Answers answers_;
+};
+
+}  // namespace tenure::cache
