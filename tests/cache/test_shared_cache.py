@@ -87,10 +87,12 @@ def test_a_clear_reaches_every_member_at_once(caches):
     assert caches[0].set("twice", b"again") and caches[1].get("twice") == b"again"
 
 
-def test_a_delete_erases_the_local_and_the_hinted_value(caches):
-    assert caches[1].set("key", b"value") and caches[0].set("key", b"value")
-    assert caches[1].delete_many(["key", "other"]) == [True, False]
-    assert [cache.get("key") for cache in caches] == [None] * 3
+def test_a_delete_erases_every_copy(caches):
+    keys = [f"key-{number}" for number in range(300)]
+    for cache in caches:
+        assert all(cache.set_many(dict.fromkeys(keys, b"value")))
+    assert caches[1].delete_many([*keys, "other"]) == [True] * len(keys) + [False]
+    assert [cache.get_many(keys) for cache in caches] == [[None] * len(keys)] * 3
 
 
 @pytest.mark.parametrize(("call", "uses"), [("get", 1), ("touch", 1), ("exists", 0), ("where", 0)])

@@ -8,6 +8,7 @@ import pytest
 
 from faults import dead, paused
 from harness import pause, wait_until, watch
+from keepers import stop_keeper
 from sharing import HeldGet, spawn_member, start_members
 from snapshots import lost_past
 from values import KIB, MIB, value_of
@@ -156,16 +157,37 @@ def test_hints_that_a_stalled_device_missed_are_published_afterwards(members, ho
     wait_until(lambda: asker.where_many(keys) == [0] * len(keys))
 
 
-@pytest.mark.xfail(reason="a delete takes a missing hint for a missing value", raises=AssertionError)
-@pytest.mark.parametrize("loses_memory", [False, True])
-def test_a_delete_just_after_a_restart_erases_or_says_that_it_could_not(members, holder, asker, loses_memory):
-    assert holder.set("key", b"")
+@pytest.mark.parametrize("lost", [None, 0, 1])
+def test_a_delete_just_after_a_restart_erases_or_says_that_it_could_not(members, holder, asker, lost):
+    """If every device lost its memory, the namespace would be cleared."""
+    keys = [f"key-{number}" for number in range(32)]
+    assert all(holder.set_many(dict.fromkeys(keys, b"")))
     with keeper_paused(holder):
         with dead(*members.devices):
-            for device in members.devices if loses_memory else []:
-                device.wipe_memory()
+            if lost is not None:
+                members.devices[lost].wipe_memory()
         members.wait_attached()
-        assert not watch(lambda: asker.delete("key") is False, 20)
+        wait_until(lambda: asker.set("own", b"") and asker.get_many(keys) == [None] * len(keys))
+        assert not watch(lambda: any(asker.delete(key) is not None for key in keys), 1)
+    wait_until(lambda: None not in asker.delete_many(keys))
+    assert holder.get_many(keys) == [None] * len(keys)
+
+
+def test_a_delete_between_two_keepers_says_that_it_could_not(members, holder, asker, open_cache):
+    assert holder.set("key", b"value")
+    stop_keeper(holder)()
+    assert [asker.delete("key"), asker.delete("key")] == [None, None]
+    successor = open_cache(members, 0)  # which has no shared namespace
+    wait_until(lambda: asker.delete("key") is not None)
+    assert successor.stats().values == 0
+
+
+@pytest.mark.parametrize("fault", [kill_keeper, fence_holder])
+def test_a_holder_that_has_lost_its_values_holds_up_no_delete(members, holder, asker, fault):
+    assert holder.set("key", b"value")
+    fault(members, holder)
+    holder.close()
+    wait_until(lambda: asker.delete("key") is False)
 
 
 def test_a_restored_device_does_not_undo_a_clear(configure, open_cache):
