@@ -3,12 +3,13 @@
 import contextlib
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
 from faults import dead, paused
 from harness import pause, wait_until, watch
-from keepers import stop_keeper
+from keepers import restart_keeper, stop_keeper
 from sharing import HeldGet, spawn_member, start_members
 from snapshots import lost_past
 from values import KIB, MIB, value_of
@@ -173,6 +174,14 @@ def test_a_delete_just_after_a_restart_erases_or_says_that_it_could_not(members,
     assert holder.get_many(keys) == [None] * len(keys)
 
 
+def test_a_delete_beside_a_paused_device_calls_no_value_absent(members, holder, open_cache):
+    keys, hasty = [f"key-{number}" for number in range(32)], open_cache(members, 1, shared=True, timeout=1)
+    assert all(holder.set_many(dict.fromkeys(keys[::2], b"value")))
+    assert all(open_cache(members, 2, shared=True).set_many(dict.fromkeys(keys[1::2], b"value")))
+    with paused(members.devices[0]):
+        assert False not in hasty.delete_many(keys)
+
+
 def test_a_delete_between_two_keepers_says_that_it_could_not(members, holder, asker, open_cache):
     assert holder.set("key", b"value")
     stop_keeper(holder)()
@@ -199,6 +208,30 @@ def test_a_restored_device_does_not_undo_a_clear(configure, open_cache):
     cluster.wait_attached()
     wait_until(lambda: holder.set("after", b"") and cluster.connect(1).claim_many([8, 8]))
     assert (holder.get("key"), open_cache(cluster, 1, shared=True).get("key")) == (None, None)
+
+
+def test_an_idle_namespace_outlives_the_device_that_it_began_on(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    holder = open_cache(cluster, shared=True)
+    assert holder.set("key", b"value")
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    cluster.device_daemon(1).start()
+    wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
+    wait_until(lambda: any(line.get("area") == "clear-epochs" for line in cluster.log("--device", 1)))
+    cluster.tenure("device", "drain", 0)
+    cluster.tenure("device", "remove", 0)
+    wait_until(lambda: holder.get("key") == b"value")
+
+
+def test_a_host_that_only_gets_is_an_heir_after_its_keeper_has_restarted(members, holder, asker, open_cache):
+    assert holder.set("key", b"value") and asker.get("key") == b"value"
+    private = open_cache(members, 1)
+    restart_keeper(members, private)
+    keeper = Path(f"/proc/{private.stats().keeper_pid}/task")
+    wait_until(lambda: "lender\n" in [name.read_text() for name in keeper.glob("*/comm")])
+    wait_until(lambda: holder.delete("other") is False)  # so it listens
+    members.tenure("host", "drain", 0)
+    assert asker.get("key") == b"value"
 
 
 def test_a_host_that_lacks_the_newest_device_cannot_clear(configure, open_cache):

@@ -179,7 +179,7 @@ std::vector<StatedCapacity> HostAccess::stated_capacities() const {
 
 // It opens no namespace, because what the anchor has stated still stands.
 void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
-  KeeperRequest hello{.verb = Verb::kHello, .space = kNoNamespace};
+  KeeperRequest hello{.verb = Verb::kHello, .space = shares_ ? shared_id(0) : kNoNamespace};
   std::vector<StatedCapacity> stated;
   {
     const MutexLock lock(mutex_);

@@ -70,6 +70,8 @@ class HostAccess {
   void lose_keeper(const std::exception& why);
   const Interrupted& interrupted() const { return interrupted_; }
   Switchboard& switchboard() { return switchboard_; }
+  // Each later keeper is then told to listen, so that it can take a drained host's values.
+  void note_sharing() { shares_ = true; }
 
  private:
   std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -92,6 +94,7 @@ class HostAccess {
   std::recursive_mutex first_join_;  // a signal handler may open a cache during it
   bool join_begun_ = false;          // under first_join_
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> shares_ = false;
   UserCounts counts_;
   Switchboard switchboard_;
 

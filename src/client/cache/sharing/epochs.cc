@@ -99,6 +99,12 @@ std::optional<ClearEpoch> Epochs::agree() {
   return highest();
 }
 
+void Epochs::pass_on() {
+  ask(lines_.prompt());
+  lines_.wait();
+  spread(highest(), false);
+}
+
 std::optional<ClearEpoch> Epochs::raise() {
   const auto all_answer = [this] {
     lines_.forget(this);

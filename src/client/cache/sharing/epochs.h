@@ -22,6 +22,8 @@ class Epochs {
 
   // Waits, and tells the devices that are behind. Nothing if no device answers.
   std::optional<ClearEpoch> present();
+  // The same, but it makes none where no device has one.
+  void pass_on();
   // Begins a new one. Nothing unless every device has it.
   std::optional<ClearEpoch> raise();
 

@@ -1,5 +1,6 @@
 #include "client/cache/sharing/hint_upkeep.h"
 
+#include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/hints.h"
 
 namespace tenure::cache {
@@ -22,6 +23,7 @@ bool HintUpkeep::step() {
     refreshing_ = doubted_ & lines_.prompt();
     doubted_ &= ~refreshing_;
     next_ = EntryId{1};
+    spaces_.clear();
   }
   if (refreshing_.any()) refresh_some();
   return clear_departed() || refreshing_.any();
@@ -47,6 +49,10 @@ void HintUpkeep::refresh_some() {
   for (; raw(next_) < end && hashes.size() < kMostHintsAtOnce; next_ = next_ + 1) {
     const IndexEntry& entry = index_.entry(next_);
     if (!state::is_visible(entry.state) || !is_shared(entry.space)) continue;
+    if (const NamespaceId space = entry.space; spaces_.insert(space).second) {
+      Epochs(lines_, space).pass_on();
+      doubted_ |= pool_ & ~lines_.prompt();  // one of them may have had it alone
+    }
     const KeyHash hash{entry.hash[0], entry.hash[1]};
     if (refreshing_[hint_device(hash, pool_)]) hashes.push_back(hash);
   }

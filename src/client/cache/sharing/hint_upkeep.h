@@ -1,4 +1,5 @@
-// Keeps the hints in step with the keeper's values, a batch at a time.
+// Keeps the hints in step with the keeper's values, a batch at a time. It also tells new memory their epochs,
+// which would otherwise go with the last old device if nobody used the namespace.
 #pragma once
 
 #include "client/cache/sharing/lines.h"
@@ -28,6 +29,7 @@ class HintUpkeep {
   DeviceSet doubted_;
   DeviceSet refreshing_;  // in this pass over the index
   EntryId next_{};
+  std::set<NamespaceId> spaces_;  // that this pass has met
 };
 
 }  // namespace tenure::cache

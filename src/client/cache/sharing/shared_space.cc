@@ -97,6 +97,7 @@ void SharedSpace::with_lines(HostAccess& host, const std::function<void(Lines&)>
                  needs_latest_grant);
     use(*lines);
     trouble = lines->refusal();
+    if (!trouble) host.note_sharing();
   } catch (const std::system_error& error) {
     trouble = error.what();
   }
