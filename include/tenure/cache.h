@@ -57,6 +57,13 @@ struct CacheSet {
   bool stored = false;
 };
 
+// A batch lies on one device as far as there is room, so a device that is lost spoils few prompts. So do all
+// batches of one `name`, such as each rank's pages, and the first group that comes `after` them.
+struct CacheGroup {
+  std::string_view name;  // the batch's last key, if empty
+  std::string_view after;
+};
+
 // A value to load into the start of `parts`. Whatever it does not fill stays, or becomes zeros.
 struct CacheGet {
   std::string_view key;
@@ -83,6 +90,7 @@ class Cache {
 
   // These fill in each item's outcome. A bad key throws before anything is done.
   void set_many(std::span<CacheSet> items);
+  void set_many(std::span<CacheSet> items, CacheGroup group);
   void get_many(std::span<CacheGet> items);
 
   // The value's size, if it is there. It does not count as a use. Only a shared cache asks anybody.

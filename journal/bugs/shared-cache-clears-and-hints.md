@@ -9,5 +9,12 @@ A tester found these within minutes of the pool-wide cache's first version.
 | Half of the values that were set while a device stalled were missed by other hosts, 40 s later | The hint was dropped, and the keeper's connection had not broken | The setter marks the device in the index, and the keeper publishes its hints again |
 | Sets under a keeper of 0.4.0 succeeded, and no other host hit | That keeper answers no letters | Opening a shared cache fails, and says what to do |
 
-**Still so:** a `delete` goes by the hint. Just after a device has lost its memory there is none, so it returns `False`, and the value is found again once its keeper has published it. [A plain restart does it too](a-shared-delete-trusts-a-missing-hint.md).
-Asking every member would not end that, since a keeper that is reconnecting cannot be told from a host that has none.
+A second tester found three more.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A device was added, and the old one drained and removed. An idle namespace lost all its values | Only calls spread an epoch, so it went with the old device | Keepers pass on their namespaces' epochs whenever they publish hints again. They make none, or a silent device would clear an idle namespace |
+| A pool's only device was restored to under 250 ms before a clear, and the cleared value hit for good, in 4 of 10 tries | No counted request followed the clear. Even if the clearer was fenced, the old epoch stood | A clear ends with a counted request. A device that fences a member for a lost past raises all its epochs. Zeroing them would let a second restored device bring the old ones back |
+| A host that only gets took nothing from a drained one, once its keeper had restarted | The next keeper never heard of a shared namespace | The hello says so |
+
+A `delete` that went by the hint has [its own page](a-shared-delete-trusts-a-missing-hint.md).

@@ -94,12 +94,15 @@ SharedCache open(const std::filesystem::path& socket, py::handle name_space, py:
   return cache;
 }
 
-std::vector<bool> set_many(Cache& self, const py::list& keys, const py::list& values) {
+std::vector<bool> set_many(Cache& self, const py::list& keys, const py::list& values, py::handle group,
+                           py::handle after) {
   const Batch<std::string> texts = to_keys(keys);
+  const std::string name = to_key(group, "group");
+  const std::string before = to_key(after, "group");
   const auto buffers = to_buffers<const std::byte>(values, texts.size());
   Batch<CacheSet> items;
   for (size_t at = 0; at < texts.size(); ++at) items.push_back({texts[at], buffers[at].parts});
-  call_cache([&] { self.set_many(items); });
+  call_cache([&] { self.set_many(items, {name, before}); });
   std::vector<bool> stored;
   for (const CacheSet& item : items) stored.push_back(item.stored);
   return stored;

@@ -431,6 +431,49 @@ def test_vllm_loses_the_tail_of_a_prompt_first(make_tier):
     assert [tier.lookup(key) == "hit" for key in keys] == HEAD_KEPT
 
 
+@pytest.fixture
+def groups(monkeypatch):
+    """Each batch's group, and the one before it, numbered as they appear."""
+    seen, numbers, set_many = [], {b"": 0}, Cache.set_many
+
+    def note(cache, items, group, after):
+        seen.append(tuple(numbers.setdefault(name, len(numbers)) for name in (group, after)))
+        return set_many(cache, items, group=group, after=after)
+
+    monkeypatch.setattr(Cache, "set_many", note)
+    return seen
+
+
+TWO_BATCHES_OF_TWO_RANKS = [(1, 0), (1, 0), (2, 1), (2, 1)]
+
+
+def test_lmcache_groups_a_prompts_batches_and_ranks(connector, groups):
+    def keys(chunks, ranks):
+        return [f"a/b@0200020{rank}@0@{chunk * 16}" for chunk in chunks for rank in ranks]
+
+    complete(connector, connector.submit_batch_exists(keys(PROMPT, "01")))
+    for chunks in ("abc", "def"):
+        for rank in "01":
+            assert complete(connector, connector.submit_batch_set(keys(chunks, rank), [view(b"page")] * 3))[0]
+    assert groups == TWO_BATCHES_OF_TWO_RANKS
+
+
+def test_sglang_groups_a_prompts_batches_and_ranks(make_storage, groups):
+    ranks = [make_storage(interface_v1=1, tp_rank=rank) for rank in range(2)]
+    for before, keys in [("", "abc"), ("abc", "def")]:
+        for storage in ranks:
+            assert all(storage.batch_set_v1([*keys], range(12), SimpleNamespace(prefix_keys=[*before])))
+    assert groups == TWO_BATCHES_OF_TWO_RANKS
+
+
+def test_vllm_groups_a_prompts_batches(make_tier, groups):
+    tier, keys = make_tier(np.ones((1, 64), np.int8)), [*map(str.encode, PROMPT)]
+    tier.touch(keys)
+    for part in (keys[:3], keys[3:]):
+        assert run_job(tier, False, dict.fromkeys(part, 0)).success
+    assert groups == [(1, 0), (2, 1)]
+
+
 def test_a_namespace_has_one_capacity_and_one_clear_for_all_ranks_and_layouts(
     one_cluster, make_storage, make_tier
 ):

@@ -80,7 +80,7 @@ class Cache:
 
     def set(self, key: Key, value: Buffer) -> bool:
         """Stores a contiguous buffer, or a list of them end to end. True once the whole host can get it."""
-        return self._open().set_many([key], [value])[0]
+        return self._open().set_many([key], [value], b"", b"")[0]
 
     def get(self, key: Key) -> bytes | None:
         return self._open().get(key)
@@ -103,9 +103,18 @@ class Cache:
 
     __contains__ = exists
 
-    def set_many(self, items: Mapping[Any, Buffer] | Iterable[tuple[Key, Buffer]]) -> list[bool]:
+    def set_many(
+        self,
+        items: Mapping[Any, Buffer] | Iterable[tuple[Key, Buffer]],
+        *,
+        group: Key = b"",
+        after: Key = b"",
+    ) -> list[bool]:
+        """A batch lies on one device as far as there is room. So do all batches of one `group`, which is the
+        last key by default, and the first group that comes `after` it.
+        """
         pairs = list(items.items() if isinstance(items, Mapping) else items)
-        return self._open().set_many([key for key, _ in pairs], [value for _, value in pairs])
+        return self._open().set_many([key for key, _ in pairs], [value for _, value in pairs], group, after)
 
     def get_many(self, keys: Iterable[Key]) -> list[bytes | None]:
         return self._open().get_many(_listed(keys))

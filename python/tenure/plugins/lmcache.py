@@ -6,6 +6,7 @@ import contextlib
 import hashlib
 import itertools
 import os
+import re
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -26,6 +27,8 @@ from tenure.plugins.prompts import PromptCache
 Completion = tuple[int, bool, str, list[bool] | None]
 _Outcome = tuple[bool, str, list[bool] | None]
 
+_RANK_AND_GROUP = re.compile(r"@[0-9a-f]{8}@(?:[0-9a-f]{1,7}@)?")
+
 _os: Any = os  # Debian 12's mypy knows nothing of eventfd
 
 
@@ -37,7 +40,7 @@ class Connector:
     ) -> None:
         check_names(options, ["num_workers"], "adapter_params")
         weights, threads = weights_namespace(namespace, "adapter_params"), thread_count(num_workers)
-        self._cache = PromptCache(namespace=weights, **cache_options(options))
+        self._cache = PromptCache(_tokens_of, namespace=weights, **cache_options(options))
         self._threads = Threads(threads, "tenure-lmcache")
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two
@@ -128,6 +131,11 @@ def _short(key: Key) -> Key:
     """LMCache's keys hold tags of any length. No text begins with this byte, so no other key is the same."""
     whole = key.encode(errors="surrogatepass") if isinstance(key, str) else b""
     return key if len(whole) <= MAX_CACHE_KEY_BYTES else b"\xff" + hashlib.sha256(whole).digest()
+
+
+def _tokens_of(key: Key) -> Key:
+    """A key is the model, the rank, perhaps a group of layers, and then the hash of the tokens."""
+    return _RANK_AND_GROUP.sub("@", key, 1) if isinstance(key, str) else key
 
 
 def _new_bell() -> int:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import threading
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from tenure._types import Buffer
@@ -20,10 +20,13 @@ class PromptCache(Cache):
 
     The keys of each call are in a prompt's order. It uses them from the last to the first, and then uses the
     pages before them: those of `before`, or else those that came before them in a recent lookup.
+
+    It also keeps a prompt on one device. `tokens_of` gives the part of a key that all ranks have in common.
     """
 
-    def __init__(self, **options: Any) -> None:
+    def __init__(self, tokens_of: Callable[[Key], Key] = lambda key: key, **options: Any) -> None:
         super().__init__(**options)
+        self._tokens_of = tokens_of
         self._lock = threading.Lock()
         self._previous: OrderedDict[Key, Key] = OrderedDict()  # in its prompt
         call_in_forked_children(self._forget_parent)
@@ -47,19 +50,22 @@ class PromptCache(Cache):
         return [size is not None for size in reversed(sizes)]
 
     def store(self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = ()) -> list[bool]:
-        self._touch_head(keys, before)  # or the room for the tail might come from the head
-        stored = self.set_many(zip(reversed(keys), reversed(pages), strict=True))
+        head = self._touch_head(keys, before)  # or the room for the tail might come from the head
+        group = self._tokens_of(keys[-1]) if keys else b""
+        own = self._tokens_of(keys[0]) if keys else b""  # other ranks' pages may come just before it
+        after = next((tokens for tokens in map(self._tokens_of, head) if tokens != own), b"")
+        stored = self.set_many(zip(reversed(keys), reversed(pages), strict=True), group=group, after=after)
         self._touch_head(keys, before)
         return stored[::-1]
 
     def _forget_parent(self) -> None:
         self._lock = threading.Lock()
 
-    def _touch_head(self, keys: Sequence[Key], before: Sequence[Key]) -> None:
-        if before:
-            self.touch_many(before[::-1])
-        elif keys and (head := self._remembered_before(keys[0])):
+    def _touch_head(self, keys: Sequence[Key], before: Sequence[Key]) -> Sequence[Key]:
+        head = before[::-1] if before or not keys else self._remembered_before(keys[0])
+        if head:
             self.touch_many(head)
+        return head
 
     def _remembered_before(self, key: Key) -> list[Key]:
         """The nearest first."""

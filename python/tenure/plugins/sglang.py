@@ -21,6 +21,7 @@ Tensor = Any  # torch.Tensor, of which only a few methods are needed
 _KV = "kv"  # SGLang's name for the main pool
 _FULL_BATCH = getattr(hicache_storage, "STORAGE_BATCH_SIZE", 128)  # pages
 _LONGEST_GUESS = 4 * _FULL_BATCH  # pages
+_PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
 _POOL_FIELDS = (
@@ -63,7 +64,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         model = (namespace, storage_config.model_name, describe(storage_config, *_CONFIG_FIELDS))
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
         self._layout = digest(*model, direct, rank, tokens_alone, version_of("sglang"))
-        self._cache = PromptCache(namespace=namespace, **cache_options(extra))
+        self._cache = PromptCache(lambda key: key[_PREFIX:], namespace=namespace, **cache_options(extra))
         # An SGLang that lacks that interface passes tensors, whatever the option says.
         self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt

@@ -144,14 +144,18 @@ Cache::~Cache() = default;
 
 void Cache::check_key(std::string_view key) { check_length(key, "key"); }
 
-void Cache::set_many(std::span<CacheSet> items) {
+void Cache::set_many(std::span<CacheSet> items) { set_many(items, {}); }
+
+void Cache::set_many(std::span<CacheSet> items, CacheGroup group) {
   for (const CacheSet& item : items) check_key(item.key);
+  if (group.name.empty() && (items.size() > 1 || (items.size() == 1 && !group.after.empty())))
+    group.name = items.back().key;
   cache::Call::run(parts_->options, [&] {
     cache::HostAccess& host = parts_->host();
     if (parts_->shared) {
-      parts_->shared->set(host, items);
+      parts_->shared->set(host, items, group);
     } else {
-      cache::set_values(host, parts_->options, cache::KeyNames(parts_->options), items);
+      cache::set_values(host, parts_->options, cache::KeyNames(parts_->options), items, group);
     }
     host.count_sets(parts_->options, items);
   });

@@ -6,9 +6,9 @@ ValuePiece FreeRuns::run_at(uint64_t place, uint64_t length) {
   return {static_cast<BlockId>(place / kBlockBytes), place % kBlockBytes, length};
 }
 
-void FreeRuns::add(BlockId block) {
+void FreeRuns::add(BlockId block, Era era) {
   if (raw(block) >= blocks_.size()) blocks_.resize(raw(block) + 1);
-  blocks_[raw(block)] = {.open = true};
+  blocks_[raw(block)] = {.open = true, .era = era};
   list({block, 0, kBlockBytes});
 }
 
@@ -38,15 +38,29 @@ void FreeRuns::set_open(BlockId block, bool open) {
   for (const ValuePiece run : runs) list(run);
 }
 
-std::optional<ValuePiece> FreeRuns::take(uint64_t wanted, uint64_t least) {
-  if (by_length_.empty()) return std::nullopt;
+std::optional<ValuePiece> FreeRuns::take(uint64_t wanted, uint64_t least, std::optional<Era> only_on) {
   wanted = std::min(wanted, kBlockBytes);
-  const auto fitting = by_length_.lower_bound({BlockId{}, 0, wanted});
-  const ValuePiece run = fitting != by_length_.end() ? *fitting : *by_length_.rbegin();
-  if (run.length() < std::min(wanted, least)) return std::nullopt;
-  const ValuePiece piece = run_at(run.place(), std::min(wanted, run.length()));
+  std::optional<ValuePiece> best;
+  for (const auto& [era, runs] : open_) {
+    if (only_on.value_or(era) != era) continue;
+    const auto fitting = runs.by_length.lower_bound({BlockId{}, 0, wanted});
+    const ValuePiece run = fitting != runs.by_length.end() ? *fitting : *runs.by_length.rbegin();
+    if (!best || (best->length() < wanted ? run > *best : run.length() >= wanted && run < *best)) best = run;
+  }
+  if (!best || best->length() < std::min(wanted, least)) return std::nullopt;
+  const ValuePiece piece = run_at(best->place(), std::min(wanted, best->length()));
   occupy(piece);
   return piece;
+}
+
+uint64_t FreeRuns::free_on(Era era) const {
+  const auto found = open_.find(era);
+  return found == open_.end() ? 0 : found->second.bytes;
+}
+
+std::optional<Era> FreeRuns::roomiest() const {
+  const auto most = std::ranges::max_element(open_, {}, [](const auto& runs) { return runs.second.bytes; });
+  return most == open_.end() ? std::nullopt : std::optional(most->first);
 }
 
 void FreeRuns::occupy(ValuePiece piece) {
@@ -98,15 +112,22 @@ void FreeRuns::list(ValuePiece run) {
   use.free += run.length();
   note_if_empty(run.block());
   if (!use.open) return;
-  by_length_.insert(run);
+  OpenRuns& runs = open_[use.era];
+  runs.by_length.insert(run);
+  runs.bytes += run.length();
   free_bytes_ += run.length();
 }
 
 void FreeRuns::unlist(ValuePiece run) {
   lengths_.erase(run.place());
-  blocks_.at(raw(run.block())).free -= run.length();
+  BlockUse& use = blocks_.at(raw(run.block()));
+  use.free -= run.length();
   empty_.erase(run.block());
-  if (by_length_.erase(run) > 0) free_bytes_ -= run.length();
+  const auto runs = open_.find(use.era);
+  if (runs == open_.end() || runs->second.by_length.erase(run) == 0) return;
+  free_bytes_ -= run.length();
+  runs->second.bytes -= run.length();
+  if (runs->second.bytes == 0) open_.erase(runs);
 }
 
 }  // namespace tenure::cache

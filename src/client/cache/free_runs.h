@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,14 +16,16 @@ namespace tenure::cache {
 class FreeRuns {
  public:
   // The block is wholly free, and open. REQUIRES: it is new, or was removed.
-  void add(BlockId block);
+  void add(BlockId block, Era era);
+  // REQUIRES: the block is not open.
+  void move(BlockId block, Era era) { blocks_.at(raw(block)).era = era; }
   // REQUIRES: the block is empty.
   void remove(BlockId block);
   // Nothing is taken from a block that is not open.
   void set_open(BlockId block, bool open);
 
   // `wanted` bytes of the shortest run that holds them, or else all of the longest, if that has `least`.
-  std::optional<ValuePiece> take(uint64_t wanted, uint64_t least);
+  std::optional<ValuePiece> take(uint64_t wanted, uint64_t least, std::optional<Era> only_on = {});
   // REQUIRES: the piece is free.
   void occupy(ValuePiece piece);
   void give_back(ValuePiece piece);
@@ -31,6 +34,8 @@ class FreeRuns {
 
   uint64_t free_bytes() const { return free_bytes_; }        // in open blocks
   uint64_t spoiled_bytes() const { return spoiled_bytes_; }  // likewise
+  uint64_t free_on(Era era) const;
+  std::optional<Era> roomiest() const;  // nothing if no byte is free
   bool is_spoiled(BlockId block) const { return blocks_.at(raw(block)).spoiled > 0; }
   // Those whose bytes are all free or spoiled.
   const absl::btree_set<BlockId>& empty_blocks() const { return empty_; }
@@ -40,6 +45,11 @@ class FreeRuns {
     uint32_t free = 0;  // bytes
     uint32_t spoiled = 0;
     bool open = false;
+    Era era{};
+  };
+  struct OpenRuns {
+    absl::btree_set<ValuePiece> by_length;
+    uint64_t bytes = 0;
   };
 
   std::vector<ValuePiece> runs_in(BlockId block) const;
@@ -49,7 +59,7 @@ class FreeRuns {
   static ValuePiece run_at(uint64_t place, uint64_t length);
 
   absl::btree_map<uint64_t, uint32_t> lengths_;  // of all free runs, by place
-  absl::btree_set<ValuePiece> by_length_;        // those in open blocks
+  std::map<Era, OpenRuns> open_;                 // of the eras that have some
   absl::btree_set<BlockId> empty_;
   std::vector<BlockUse> blocks_;
   uint64_t free_bytes_ = 0;

@@ -30,6 +30,7 @@ void Relocation::add(std::span<const BlockId> ids) {
 bool Relocation::step() {
   if (copying_.valid()) {
     if (copying_.wait_for(0s) == std::future_status::timeout) return true;
+    holder_.set_usual_device(std::nullopt);
     finish(copying_.get());
   }
   if (waiting_.empty() && frozen_.empty()) return false;
@@ -49,6 +50,11 @@ bool Relocation::step() {
     if (store_.has_writers(move.id)) written_to.push_back(move.id);
   }
   if (written_to.empty() && !frozen_.empty()) {
+    // All to one device, so that the prompts which lay together still do.
+    const std::vector<Era> eras = holder_.eras();
+    const auto other =
+        std::ranges::find_if(eras, [this](Era era) { return raw(era) != frozen_[0].from.era; });
+    holder_.set_usual_device(other == eras.end() ? std::nullopt : std::optional(*other));
     copying_ = std::async(copy, std::ref(worker_), std::exchange(frozen_, {}));
   } else if (!written_to.empty() && now > frozen_at_ + kWritersFinishWithin) {
     store_.evict_blocks(written_to);

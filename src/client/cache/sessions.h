@@ -1,7 +1,7 @@
 // The keeper's connections to its users.
 #pragma once
 
-#include "client/cache/messages.h"
+#include "client/cache/homes.h"
 #include "client/cache/sharing/lender.h"
 #include "client/cache/upkeep.h"
 #include "core/base/bytes.h"
@@ -30,6 +30,7 @@ class Sessions {
     KeeperRequest request;
     std::vector<Wanted> values;
     Instant since;
+    std::optional<Grouping> grouping;
   };
   // Its reservations stand however slow its user is, unless that is paused and another finds no room.
   struct UserSession {
@@ -72,6 +73,7 @@ class Sessions {
   Lender& lender_;
   std::unique_ptr<net::Loop::Watch> listening_;
   net::Spinner spinner_;
+  Homes homes_;
   uint64_t turns_ = 0;
   bool met_old_user_ = false;
   Instant last_reservation_{};

@@ -6,6 +6,6 @@ namespace tenure::cache {
 
 // Has the keeper reserve room, stores the values, and shows them to readers. Erases the keys whose sets fail.
 void set_values(HostAccess& host, const CacheOptions& options, const KeyNames& names,
-                std::span<CacheSet> items);
+                std::span<CacheSet> items, const CacheGroup& group);
 
 }  // namespace tenure::cache

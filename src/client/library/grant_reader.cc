@@ -38,4 +38,14 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
   });
 }
 
+void GrantReader::favour(const Worker& worker, std::optional<uint64_t> era) {
+  worker.engine_->with_core([era](worker::WorkerCore& core) {
+    std::optional<size_t> favourite;
+    for (const size_t device : worker::members(core.router().live())) {
+      if (core.router().tenancy(device)->session.era() == era) favourite = device;
+    }
+    core.room().favour(favourite);
+  });
+}
+
 }  // namespace tenure::library

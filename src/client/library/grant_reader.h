@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "core/protocol/grant.h"
 #include "tenure/tenure.h"
@@ -19,6 +20,8 @@ struct GrantReader {
   };
   // What the devices have shown to readings that were sent since then. It sends for newer ones.
   static Devices survey(const Worker& worker, std::chrono::steady_clock::time_point since);
+  // The worker's claims try the device of that era first, until the next call.
+  static void favour(const Worker& worker, std::optional<uint64_t> era);
 };
 
 }  // namespace tenure::library

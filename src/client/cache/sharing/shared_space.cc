@@ -145,10 +145,10 @@ size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Hinted hinted, const
   return done;
 }
 
-void SharedSpace::set(HostAccess& host, std::span<CacheSet> items) {
+void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGroup& group) {
   for (CacheSet& item : items) item.stored = false;
   in_batches(host, keys_of(items), Hinted::kAll, [&](Batch& batch) {
-    set_values(host, options_, batch.names, items.subspan(batch.first, batch.count));
+    set_values(host, options_, batch.names, items.subspan(batch.first, batch.count), group);
     std::vector<size_t> stored;
     for (size_t at = 0; at < batch.count; ++at) {
       if (items[batch.first + at].stored) stored.push_back(at);

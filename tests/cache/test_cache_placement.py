@@ -1,0 +1,43 @@
+"""A prompt lies on one device, so the loss of another leaves it whole."""
+
+import pytest
+
+from faults import dead
+from harness import wait_until
+from sharing import start_members
+from values import KIB, value_of
+
+PAGE = value_of(1, 643 * KIB)
+
+
+def pages(prompt, rank, turn):
+    return [f"{prompt}-{rank}-{turn}-{page}" for page in range(4)]
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_the_loss_of_a_device_spoils_only_whole_prompts(configure, open_cache, shared):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cache = open_cache(cluster, shared=shared)
+    prompts = {prompt: [] for prompt in range(12)}
+    for turn in range(2):
+        for rank in range(2):
+            for prompt, keys in prompts.items():
+                batch = pages(prompt, rank, turn)
+                place = {"group": f"{prompt}-{turn}", "after": f"{prompt}-{turn - 1}"}
+                assert all(cache.set_many(dict.fromkeys(batch, PAGE), **place))
+                keys += batch
+    before = cache.stats().value_bytes
+    with dead(cluster.devices[1]):
+        cluster.devices[1].wipe_memory()
+    cluster.wait_attached()
+    wait_until(lambda: cache.stats().value_bytes < before)
+    assert [len({*cache.exists_many(keys)}) for keys in prompts.values()] == [1] * len(prompts)
+
+
+def test_a_drain_moves_the_blocks_of_one_device_to_one_other(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=3)
+    cache = open_cache(cluster)
+    assert all(cache.set(str(number), PAGE) for number in range(60))
+    cluster.tenure("device", "drain", 0)
+    stores = [line for line in cluster.log() if (line["op"], line.get("area")) == ("store", "data")]
+    assert len({line["device"] for line in stores if line["worker"] == "cache-keeper"}) == 1
