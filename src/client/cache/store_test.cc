@@ -49,7 +49,10 @@ TEST(Store, KeepsValuesApartAndLeaksNothingThroughRandomSteps) {
       const unsigned choice = random() % 100;
       if (choice < 40) {
         const uint64_t size = random() % (uint64_t{1} << random() % 24);
-        if (const EntryRef ref = cache.reserve(key, size, name_space)) reserved.push_back(ref);
+        Home home{choice % 4 == 0 ? std::optional(Era{1}) : std::nullopt, 2 * size};
+        const auto ref =
+            cache.store->reserve(cache.name(key, name_space), size, choice % 2 == 0 ? &home : nullptr);
+        if (ref) reserved.push_back(*ref);
       } else if (choice < 80 && !reserved.empty()) {
         choice < 77 ? cache.finish(take_reserved())
                     : cache.store->abandon(take_reserved(), Store::Stores::kMayLand);
