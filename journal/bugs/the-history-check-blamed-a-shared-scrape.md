@@ -8,3 +8,6 @@ meanwhile and was given that page, whose counts were 0.3 s older than its reques
 **Fix.** Only within 2 s of that host's own pause, in which a scrape went unanswered, a count may be up to 2 s old. All other scrapes are judged as before. The manual now says that scrapes share an answer. Both kept histories pass.
 
 **Test.** The story `old_count_with_no_page_under_way` shows that the same old count is caught if no scrape gave up.
+
+**Again, by 2 ms.** In seed 21 of 0.5.0 the agent began that page 2 ms after its pause had ended, and a scrape joined it in its last 2 ms. The window now allows 0.1 s for waking. A count may still be only 2 s old.
+Ending the wait when the worker's socket closes would shorten such a scrape. It was not done: the leak check asks in the same way, and its second look at the table would then come before the sweep.

@@ -13,6 +13,7 @@ from spans import Spans
 
 CLOCKS = 0.02  # how far a log's times may be from the tapes'
 PAGE_TAKES = 2  # at most, while an agent waits for a worker's counts
+WAKING = 0.1  # from the end of a pause until the agent begins a page
 ORDERS = {"operator": "fence", "ban": "ban", "reclaim": "reclaim", "key-revoked": "revoke"}
 
 
@@ -280,7 +281,7 @@ def metrics_count_calls(case):
     for head in set(workers.values()):
         pauses = case.history.select("host agent", "pause", head=head)
         shared[head] = spans(each for each in pauses if given_up.touches(each.start, each.end)).extended(
-            PAGE_TAKES
+            WAKING + PAGE_TAKES
         )
     for call in answers(case, "scrape"):
         for name, labels, value in call.value:
