@@ -12,6 +12,7 @@ import pytest
 
 import tenure
 import tenure.aio
+from faults import paused
 from harness import wait_until, watch
 
 
@@ -204,6 +205,23 @@ def test_a_request_reaches_a_claim_whose_give_is_being_refused(cluster):
 
 
 @pytest.mark.release_only
+def test_a_release_knows_its_tag_though_room_is_made_in_the_inbox_once_the_holder_has_obeyed(configure):
+    cluster = configure().up()
+    fabric, giver = tenure.Fabric(cluster.dir), cluster.connect(0)
+    holder, late = cluster.connect(1), cluster.spawn_worker(1)
+    for other in giver.claim_many([1] * 140):
+        other.give(1, "other")
+    late.execute("claim = worker.accept('other')")
+    given(giver)
+    claim, requests = holder.accept("kv"), holder.release_requests()
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        with paused(late):  # the release waits for its answer
+            releasing = threads.submit(fabric.release, 1, tag="kv", wait=30)
+            assert requests.get(30) and claim.release()
+            tenure.Fabric(cluster.dir).add(1, "more", 1)
+        assert releasing.result() == 0
+
+
 def test_extents_that_were_released_leave_room_in_the_inbox(configure):
     cluster = configure().up()
     fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)

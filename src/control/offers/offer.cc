@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/offers/request.h"
 #include "core/protocol/batches.h"
 #include "core/protocol/expiry.h"
 
@@ -162,10 +163,16 @@ Task<> make_room_in_inbox(Channel& channel, const Layout& layout, Head head) {
   if (!inbox || !inbox->is_crowded()) co_return;
   inbox = co_await read_standing(channel, layout, head);
   if (!inbox) co_return;
+  std::optional<std::vector<Request>> requests = co_await read_requests(channel, layout, head);
+  if (!requests) co_return;
   std::vector<Task<>> ending;
   for (const Offer& offer : inbox->offers) {
-    if (!offer.is_open() && !offer.terms.is_named())
-      ending.push_back(end_if_released(channel, layout, offer));
+    if (offer.is_open() || offer.terms.is_named()) continue;
+    // One record that answers a request stays, or its command would take the tag for unknown.
+    const auto is_answered = [&offer](const Request& request) {
+      return request.until == offer.terms.deadline;
+    };
+    if (std::erase_if(*requests, is_answered) == 0) ending.push_back(end_if_released(channel, layout, offer));
   }
   for (Task<>& task : ending) co_await task;
 }
