@@ -148,7 +148,7 @@ class FullPool {
     stage_.await_calls();
     late.release_all();
     BlockCount largest = 0;
-    for (const Server* server : world_.in_pool()) largest = std::max(largest, server->site.blocks);
+    for (const Server* server : world_.in_pool()) largest = std::max(largest, server->witness.capacity);
     fill(first, world_.blocks / 100, world_.now() + 1s + kLongestWaitForRun);
     run_until(world_.now() + 1s);
     scheduler_.count("runs that waited in a full pool");
