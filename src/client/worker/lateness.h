@@ -1,12 +1,11 @@
 // The worker's one rule for when a device is late, and so is used last. journal/one-rule-for-lateness.md has
 // the rules that lost.
 //
-//  1. A wait that most of the devices in use share is congestion. It makes none of them late, since to leave
-//     one for another would only add work.
+//  1. A wait that most of the devices in use share, or two prompt ones, is congestion. It makes none of them
+//     late, since to leave one for another would only add work.
 //  2. A device is late once a reply is overdue, both for that device and for the congestion.
 //  3. While another device is prompt, it stays late until it answers with no stall. One stall may be chance,
-//  but
-//     after two it must do so for a while.
+//     but after two it must do so for a while.
 #pragma once
 
 #include "control/offers/table_session.h"

@@ -57,6 +57,21 @@ TEST_F(LateDevices, NoneIsLateWhileAllAreSlow) {
   EXPECT_EQ(router.prompt(), 0b101);
 }
 
+TEST_F(LateDevices, NoneIsLateAsAllBecomeSlowTogether) {
+  begin(3);
+  changes = 0;
+  pool.lag = {100ms, 100ms, 100ms};
+  pool.pass(2s);
+  EXPECT_EQ(changes, 0);
+}
+
+TEST_F(LateDevices, TwoThatDieTogetherAreBothLateAfterAStall) {
+  begin(3);
+  pool.down[0] = pool.down[1] = true;
+  pool.pass(170ms);
+  EXPECT_EQ(router.prompt(), 0b100);
+}
+
 TEST_F(LateDevices, ASlowOneBuysTheOthersNoPatience) {
   begin(3);
   pool.lag[0] = 300ms;

@@ -33,6 +33,7 @@ class OverdueDetector final : private Runtime::Alarm {
   bool overdue() const { return state_ == State::kOverdue; }
   Instant heard_at() const { return since_; }  // valid while a reply is being handled
   std::optional<Duration> longest() const;     // of about the last second's waits, if there were any
+  Duration present() const { return state_ == State::kIdle ? Duration() : runtime_.now() - since_; }
   Duration lasting() const { return std::min(longest_[1], longest_[2]); }  // one long wait is chance
   // However slow the device itself has been, a longer wait than this is overdue.
   Duration most_wait() const { return std::max(kMostWait, excused()); }
