@@ -99,6 +99,18 @@ TEST_P(Scaled, AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind) {
   EXPECT_LT(phases["after"].kinds[0].grants.percentile(0.99), 5ms);
 }
 
+TEST_P(Scaled, APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare) {
+  bench::Workload workload = load("inserts/overload.toml");
+  for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
+  workload.phases.resize(2);
+  const PhaseFigures filling =
+      play(workload,
+           {.packets_per_second = 70000, .reserves = true, .shared_packets_per_second = 32000 / GetParam()})
+          .back();
+  EXPECT_GT(filling.held, 0.97);
+  EXPECT_LT(filling.kinds[0].grants.percentile(0.99), 50ms);
+}
+
 class Ailing : public testing::TestWithParam<Ailment> {};
 
 TEST_P(Ailing, OneDeviceDelaysFewTakes) {

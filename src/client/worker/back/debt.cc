@@ -20,7 +20,9 @@ Dues Debt::take_dues(BlockCount idle) {
   const bool gathers = share_.latest()->free[place] < share_.latest()->leave &&
                        DeviceSet(share_.latest()->counted).count() > 1;
   if (const BlockCount there = gathers ? beyond(router_.held(place), idle) : 0; there > 0) {
-    dues = {std::min(there, dues.blocks > 0 ? dues.blocks : share_.to_move(place)), place, dues.blocks == 0};
+    // A listener frees at once, and the figures lag, so it is asked for half at a time.
+    const BlockCount to_move = (share_.to_move(place) + 1) / 2;
+    dues = {std::min(there, dues.blocks > 0 ? dues.blocks : to_move), place, dues.blocks == 0};
   }
   ask_again_at_ = now + kAskAgain;
   unanswered_ = dues.blocks;

@@ -1,19 +1,25 @@
 #include "client/worker/back/fair_share.h"
 
 #include <cmath>
+#include <numeric>
 
 namespace tenure::worker {
+namespace {
+
+constexpr BlockCount kFewFree = 32;  // the part of the pool
+
+}  // namespace
 
 void FairShare::follow(const Figures& fresh, Instant until) {
   figures_ = fresh;
   until_ = until;
-  was_bound_ = limit().has_value();
+  last_limit_ = limit();
+  few_were_free_ = std::reduce(fresh.free.begin(), fresh.free.end(), BlockCount{}) <
+                   router_.capacity_of(router_.serving() & DeviceSet(fresh.counted)) / kFewFree;
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
-  // With no listener only victims move, and one that is renewed is not a victim again for long. So such a
-  // worker does not move its part half by half.
-  const double part = demand_.is(WorkerRecord::kListens) ? fresh.move : 2 * fresh.move;
-  const auto moved = static_cast<BlockCount>(std::ceil(part * static_cast<double>(there)));
+  // A victim that is renewed is not one again for long, so both halves of the part are freed as they come.
+  const auto moved = static_cast<BlockCount>(std::ceil(2 * fresh.move * static_cast<double>(there)));
   free_or_own_ = there + fresh.free[place];
   keep_ = moved > 0 ? beyond(there, moved) : Figures::kNoShare;
 }

@@ -19,8 +19,12 @@ class FairShare {
   Instant until() const { return until_; }
   Instant figures_at() const { return until_ - kFiguresLast; }
   // Figures lapse in an overload too, so that alone does not show that there is room.
-  bool room_is_short() const { return runtime_.now() < until_ + 5s || demand_.is_pressing(); }
-  bool was_bound_lately() const { return was_bound_ && runtime_.now() < until_ + 5s; }
+  bool room_is_short() const { return had_figures_lately() || demand_.is_pressing(); }
+  std::optional<BlockCount> recent_limit() const {
+    return last_limit_ && had_figures_lately() ? last_limit_ : std::nullopt;
+  }
+  // Shares bind only some tenths of a second after the last blocks have gone, so few free ones count too.
+  bool was_full_lately() const { return had_figures_lately() && (last_limit_ || few_were_free_); }
 
   std::optional<BlockCount> limit() const;
   BlockCount held() const;  // of that
@@ -47,6 +51,7 @@ class FairShare {
   BlockCount free_for(size_t device, BlockCount blocks) const;
 
  private:
+  bool had_figures_lately() const { return runtime_.now() < until_ + 5s; }
   int64_t spare() const;
   int64_t bounded_allowance(BlockCount blocks) const;
   const Search& search(size_t device) const { return router_.tenancy(device)->search; }
@@ -55,7 +60,8 @@ class FairShare {
   const Runtime& runtime_ = router_.runtime();
   const Demand& demand_;
   std::optional<Figures> figures_;
-  bool was_bound_ = false;  // by a share, in the latest figures
+  std::optional<BlockCount> last_limit_;  // these outlast the figures
+  bool few_were_free_ = false;
   Instant until_ = Instant::min() + kFiguresLast;
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there

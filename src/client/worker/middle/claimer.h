@@ -53,7 +53,7 @@ class Claimer final : private OpenOrder::Book {
   int64_t held_back() const;  // in the outboxes, and spare
   // The devices on which the worker is known to hold a run of that length.
   DeviceSet with_own_run(BlockCount blocks) const;
-  // Its orders are piling up in a full pool. It then only renews, which needs no search and loses no race.
+  // Its orders are piling up under a share. Near that it then only renews, which loses no race.
   bool is_swamped() const { return runtime_.now() < swamped_until_; }
   // Blocks of victims that it then keeps for later inserts, since it would not claim them back.
   int64_t most_kept() const { return is_swamped() ? static_cast<int64_t>(router_.held() / 16) : 0; }
@@ -118,7 +118,7 @@ class Claimer final : private OpenOrder::Book {
   size_t needing_reserve_ = 0;
   // What the worker could hold when the devices last refused it, or it lost a slow race. With no share, this
   // alone says when to renew. It is never the ground for a refusal.
-  int64_t ceiling_ = 0;
+  BlockCount ceiling_ = 0;
   Instant ceiling_until_ = Instant::min();
   Instant swamped_until_ = Instant::min();
   bool closed_ = false;
