@@ -111,6 +111,15 @@ TEST_P(Scaled, APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare) {
   EXPECT_LT(filling.kinds[0].grants.percentile(0.99), 50ms);
 }
 
+TEST_P(Scaled, TakesWithALongTailOfSizesSeldomWaitAndThenForOneRoundTrip) {
+  bench::Workload workload = load("inserts/eight-heavy.toml");
+  workload.phases.back().seconds = 2;
+  const Conditions conditions{.packets_per_second = 70000, .reserves = true};
+  const Times takes = play(workload, conditions).back().kinds[0].grants;
+  EXPECT_EQ(takes.percentile(0.975), 0s);
+  EXPECT_LT(takes.percentile(0.99), 2 * conditions.round_trip);
+}
+
 class Ailing : public testing::TestWithParam<Ailment> {};
 
 TEST_P(Ailing, OneDeviceDelaysFewTakes) {

@@ -9,21 +9,22 @@ Stock::~Stock() { HoldingLedger::return_blanks(blanks_); }
 Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
   const SpinLock::Hold hold(ledger_.lock);
   if (blocks > terms_.largest_take) return {};
-  Shelf* fullest = nullptr;
-  size_t most = blocks - 1;
+  // Even shelves lose least to a late device. But a take is cut from one, so a cramped stock spares its
+  // fullest.
+  Shelf* best = nullptr;
   for (Shelf& shelf : shelves_) {
     const bool serves = uptime < terms_.serves_until[shelf.device] && !shelf.tenancy->session.lost();
-    if (serves && shelf.entries.size() > most)
-      std::tie(fullest, most) = std::pair(&shelf, shelf.entries.size());
+    if (!serves || shelf.entries.size() < blocks) continue;
+    if (best == nullptr || (shelf.entries.size() > best->entries.size()) != terms_.cramped) best = &shelf;
   }
 
   Taken taken;
-  if (fullest != nullptr) {
+  if (best != nullptr) {
     taken.holding = blanks_.back();
     // It may throw, so it comes before any change.
     if (taken.holding->entries.size() != blocks) taken.holding->entries.resize(blocks);
     blanks_.pop_back();
-    ledger_.fill(*taken.holding, fullest->tenancy, fullest->entries.pop(blocks));
+    ledger_.fill(*taken.holding, best->tenancy, best->entries.pop(blocks));
     ++news_.takes;
     news_.served += blocks;
     slack_ -= static_cast<int64_t>(blocks);
@@ -35,7 +36,7 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
   // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
   taken.lack = std::min<BlockCount>(std::max<int64_t>(-slack_, 0), 2 * blocks + terms_.owed);
   taken.evicted = evicted();
-  taken.wake = (fullest == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
+  taken.wake = (best == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
   if (taken.wake) news_.low = announce(true);
   return taken;
 }

@@ -50,6 +50,7 @@ class Stock {
     DeviceSet counted;                                // the devices whose blocks count as being in stock
     BlockCount largest_take = 0;
     BlockCount low_mark = 0;
+    bool cramped = false;        // the cap leaves no room for the largest takes on each device
     bool idle = true;            // no take is expected, so an empty stock keeps no blank holdings
     BlockCount owed = 0;         // by the worker. The next take pays it with victims
     int64_t credit = INT32_MAX;  // what the stock can get with no victim, less its level

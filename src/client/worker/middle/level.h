@@ -17,6 +17,7 @@ class Level {
     return level_ + needed_ > 0;
   }  // so it must go on being reviewed, even under a cap of 0
   BlockCount cap() const { return cap_; }
+  bool is_cramped() const { return kHeadroom * std::max(largest_, largest_before_) > cap_; }
   void limit(BlockCount cap) { cap_ = cap; }
   void raise(BlockCount blocks) {
     level_ = std::max(level_, std::min(blocks, cap_));
@@ -29,6 +30,7 @@ class Level {
   void count(uint64_t takes, BlockCount asked, BlockCount largest) {
     takes_ += takes;
     asked_ += asked;
+    largest_ = std::max(largest_, largest);
     count_drawn(largest);
   }
   // That many were taken while one refill was awaited. A refill begins by half of the level.
@@ -51,6 +53,7 @@ class Level {
     const BlockCount kept = asked_ > 0 ? std::min(blocks() / 2, kHeadroom * needed_) : blocks() / 2;
     if (idle_periods_ >= kIdlePeriods) needed_ = 0;
     level_ = idle_periods_ >= kIdlePeriods ? 0 : std::max(kept, needed_);
+    largest_before_ = std::exchange(largest_, 0);
     asked_ = most_drawn_ = 0;
   }
 
@@ -68,6 +71,8 @@ class Level {
   uint64_t takes_ = 0;
   Duration pace_{};
   BlockCount most_drawn_ = 0;
+  BlockCount largest_ = 0;  // take
+  BlockCount largest_before_ = 0;
   unsigned idle_periods_ = 0;
 };
 
