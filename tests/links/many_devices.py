@@ -9,8 +9,9 @@ so those count too often.
 import json
 import sys
 import time
+from collections import Counter
 
-from rig import Rig, isolate, sleep_until, slowest_reclaim
+from rig import Rig, events, isolate, sleep_until, slowest_reclaim
 from upkeep_costs import causes, usage
 
 SETTLE, SECONDS = 8, 8
@@ -55,6 +56,11 @@ def show_upkeep(rig):
     )
 
 
+def show_fences(rig):
+    seconds = Counter(round(each["at"] - rig.zero) for each in events(rig) if each.get("cause") == "silence")
+    print("  Fences for silence, by the second from the load's start:", sorted(seconds.items()))
+
+
 def survives_deaths(rig):
     def hosts():
         return {host["head"]: host for host in rig.status()["hosts"]}
@@ -76,6 +82,8 @@ def survives_deaths(rig):
         f"{wronged} healthy hosts fenced; the audit exits with {audit}",
         flush=True,
     )
+    if wronged:
+        show_fences(rig)
     return took < 60 and wronged == audit == 0
 
 
