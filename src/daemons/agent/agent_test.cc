@@ -558,6 +558,13 @@ class RestingAgent : public testing::Test {
     for (device::Rig& rig : pool.rigs) rig.manager.send_store(Roll::at(rig.layout), bytes_of(roll));
     pool.pass(7s);
   }
+  Task<> tend_far_device() {
+    using control::ManagersBoard;
+    return every(pool, 500ms, [this] {
+      far.manager.send_store(ManagersBoard::at(far.layout, offsetof(ManagersBoard, tended)),
+                             bytes_of(device::kStart + pool.now().time_since_epoch()));
+    });
+  }
   int beats_in_10_seconds(size_t device) {
     int beats = 0;
     for (int step = 0; step < 100; ++step) {
@@ -594,11 +601,7 @@ TEST_F(RestingAgent, BeatsForAsLongAsItsHostHoldsABlock) {
 }
 
 TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
-  using control::ManagersBoard;
-  Task<> tending = every(pool, 500ms, [this] {
-    far.manager.send_store(ManagersBoard::at(far.layout, offsetof(ManagersBoard, tended)),
-                           bytes_of(device::kStart + pool.now().time_since_epoch()));
-  });
+  Task<> tending = tend_far_device();
   let_managers_answer(2);
   ASSERT_EQ(far.claim(far.worker(1), 0), Status::kOk);
   ASSERT_EQ(far.manager.command(Op::kFence, Fence{Incarnation{1}, 0, Head{1}, FenceCause::kOperator}),
