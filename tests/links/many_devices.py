@@ -14,7 +14,7 @@ from collections import Counter
 from rig import Rig, events, isolate, sleep_until, slowest_reclaim
 from upkeep_costs import causes, usage
 
-SETTLE, SECONDS = 8, 8
+SETTLE, SECONDS = 15, 30  # the second is the period of TCP's keepalives
 
 
 def sample(rig):

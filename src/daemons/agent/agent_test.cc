@@ -613,6 +613,34 @@ TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
   EXPECT_EQ(far.record(1).stale, 0);
 }
 
+TEST_F(RestingAgent, KeepsOnlyItsBeatsLinkUntilAWorkerJoins) {
+  const Task<> tending = tend_far_device();
+  const size_t all = pool.links();
+  let_managers_answer(2);
+  pool.pass(20s);
+  EXPECT_EQ(pool.links(), all - 2);
+  host.join(2);
+  EXPECT_TRUE(host.ticket(2, 1).credential);
+}
+
+// Workers wait for its testimony after a restart, which it gives on the link for commands.
+TEST_F(RestingAgent, OpensItsLinkForCommandsAgainAfterABreakOrOnWaking) {
+  const Task<> tending = tend_far_device();
+  let_managers_answer(2);
+  pool.pass(20s);
+  const size_t resting = pool.links();
+  const device::Client worker = far.connect(host.ticket(1, 1).credential.value().identity);
+  ASSERT_EQ(far.claim(worker, 0), Status::kOk);
+  pool.pass(3s);
+  EXPECT_EQ(pool.links(), resting + 2);
+  far.release(worker, 0);
+  pool.pass(20s);
+  ASSERT_EQ(pool.links(), resting);
+  pool.reset_links();
+  pool.pass(100ms);
+  EXPECT_EQ(pool.links(), 2 * pool.rigs.size());
+}
+
 TEST_F(RestingAgent, SavesAJoinOnceForAllDevices) {
   host.saves = 0;
   host.join(2);
