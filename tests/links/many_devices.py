@@ -1,9 +1,8 @@
 """Prints a full pool's whole upkeep by role, then kills a fifth of the agents and checks the promises.
 
-    SLOW=2 many_devices.py 128x16x2 512x64x2       # HOSTS x DEVICES x WORKERS
+    many_devices.py 128x16x2 512x64x2       # HOSTS x DEVICES x WORKERS
 
-Each worker makes one insert a second. See rig.py. Clocks that are slowed leave TCP's keepalives as they are,
-so those count too often.
+Each worker makes one insert a second. See rig.py. 512 hosts on 64 devices need 32 quiet cores to start.
 """
 
 import json
@@ -18,7 +17,7 @@ SETTLE, SECONDS = 15, 30  # the second is the period of TCP's keepalives
 
 
 def sample(rig):
-    """By role: the time, packets, Mbit, CPU seconds and connections."""
+    """By role: the time, packets, Mbit, CPU seconds, keepalives and connections."""
     roles = {
         "manager": rig.managers,
         "agent": rig.agents_at.values(),
@@ -34,6 +33,7 @@ def sample(rig):
             sum(each["InSegs"] + each["OutSegs"] for each in counts),
             sum(each["InOctets"] + each["OutOctets"] for each in counts) * 8e-6,
             usage(pids or rig.worker_pids("all"))[0],
+            sum(each["TCPKeepAlive"] for each in counts),
             sum(each["CurrEstab"] for each in counts),
         )
     return found
@@ -46,8 +46,11 @@ def show_upkeep(rig):
     sleep_until(began + SECONDS)
     for role, (now, *counts, links) in sample(rig).items():
         then, *earlier, _ = before[role]
-        packets, mbit, cores = ((b - a) / (now - then) for a, b in zip(earlier, counts, strict=True))
-        print(f"  {role:8}{packets:8.0f} packets/s{mbit:7.1f} Mbit/s{cores:6.2f} cores{links:7} connections")
+        packets, mbit, cores, keepalives = ((b - a) / (now - then) for a, b in zip(earlier, counts, strict=True))
+        print(
+            f"  {role:8}{packets:8.0f} packets/s{mbit:7.1f} Mbit/s{cores:6.2f} cores",
+            f"{links:6} connections, which send {keepalives:.0f} keepalives/s",
+        )
     status = rig.status()
     requests = {name: round(row[0]) for name, row in causes(rig, began, began + SECONDS).items()}
     print(
