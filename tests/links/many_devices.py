@@ -46,7 +46,9 @@ def show_upkeep(rig):
     sleep_until(began + SECONDS)
     for role, (now, *counts, links) in sample(rig).items():
         then, *earlier, _ = before[role]
-        packets, mbit, cores, keepalives = ((b - a) / (now - then) for a, b in zip(earlier, counts, strict=True))
+        packets, mbit, cores, keepalives = (
+            (b - a) / (now - then) for a, b in zip(earlier, counts, strict=True)
+        )
         print(
             f"  {role:8}{packets:8.0f} packets/s{mbit:7.1f} Mbit/s{cores:6.2f} cores",
             f"{links:6} connections, which send {keepalives:.0f} keepalives/s",

@@ -59,7 +59,7 @@ def wire(device):
 
 def cause_of(role, op, areas, size):
     """Names a request by who made it, and by the areas of its ranges."""
-    first = areas[0]
+    first = areas[0].removeprefix("wide-")
     if role in ("manager", "agent") and any(area == "table" or area.startswith("stale") for area in areas):
         return f"{role}: sweeps"
     if role == "manager":
