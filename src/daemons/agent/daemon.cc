@@ -61,6 +61,11 @@ std::string host_name() {
   return name.data();
 }
 
+// Devices refuse such a library, and it would tell its program that they do not answer.
+bool hides_refusals(std::string_view version) {
+  return version.starts_with("0.1.") || version.starts_with("0.2.");
+}
+
 }  // namespace
 
 Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& config)
@@ -283,6 +288,8 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   peer.most_devices = fields.value("most_devices", peer.most_devices);
   if (letter.version > kMessageVersion) {
     refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
+  } else if (letter.type == "join" && hides_refusals(fields.value("version", ""))) {
+    refuse(peer.socket, "this library is older than 0.4.0; upgrade it", true);
   } else if (letter.type == "join" && fields.value("head", head_) != head_) {
     refuse(peer.socket,
            fmt::format(
