@@ -38,3 +38,8 @@ A device's machine moved about 110,000 TCP segments a second in the full pool, a
 It sent 73 Mbit/s, where 0.4.0 needed over 100. So the limit of 90 Mbit/s, under which 78% of 0.4.0's inserts timed out, hardly binds now. The counters still showed means of up to 134 Mbit/s under it, so it is not exact.
 
 The earlier run was on other machines, and the changes since were not run one by one. [On one machine](../sweeping-a-busy-link.md), packed frames mended the tail and the `sweep` request the reclaim.
+
+## A second question
+
+`half-reboot.toml` then led to new rules for lateness and for a pool that runs out of room. Both go by round trips, which one machine lacks. Do the targets still hold with them?
+And since 90 Mbit/s hardly binds any more, do the promises hold through the reboot at 60, where the links are full? The cluster is the same.

@@ -58,3 +58,7 @@ def test_one_ailing_device_holds_up_few_takes(fault):
     assert float(re.search(r"at once ([\d.]+)%", said)[1]) > 99, said
     assert "unanswered 0, refused 0," in said
     assert "the audit exits with 0" in said
+
+
+def test_dead_hosts_are_fenced_where_they_rest_and_no_others():
+    assert "; 0 healthy hosts fenced; the audit exits with 0" in output_of("many_devices.py", "32x16x2")
