@@ -39,7 +39,7 @@ everything: configure ## Build the tests as well
 configure:
 	@scripts/setup $(if $(filter fuzz,$(FLAVOR)),lint) $(if $(filter-out all demo soak package,$(MAKECMDGOALS)),test)
 	cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
-		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DPython3_EXECUTABLE=$(PYTHON) $(cmake_$(FLAVOR))
+		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -U '_Python3_*' -DPython3_EXECUTABLE=$(PYTHON) $(cmake_$(FLAVOR))
 
 test: each-flavor previous ## Run the tests. FLAVORS="asan tsan narrow" runs them on such builds
 	$(run_tests)
