@@ -49,13 +49,17 @@ MISSES = ["busy", "failed_accesses", "skipped_accesses", "refused_at_share"]
 
 
 def load(name: str) -> Table:
-    """The workload of that name in workloads/, or else in one of its folders."""
-    for path in sorted(ROOT.glob(f"workloads/**/{name}.toml"), key=lambda path: len(path.parts)):
-        workload = tomllib.loads(path.read_text())
-        if "trace" in workload:
-            workload["trace"]["file"] = str(path.parent / workload["trace"]["file"])
-        return workload
-    sys.exit(f"there is no {name}.toml under workloads/")
+    """The workload of that name in workloads/, or else in just one of its folders."""
+    paths = list(ROOT.glob(f"workloads/{name}.toml")) or sorted(ROOT.glob(f"workloads/**/{name}.toml"))
+    if not paths:
+        sys.exit(f"there is no {name}.toml under workloads/")
+    if len(paths) > 1:
+        names = (str(path.relative_to(ROOT / "workloads").with_suffix("")) for path in paths)
+        sys.exit(f"several workloads are called {name}; say {' or '.join(names)}")
+    workload = tomllib.loads(paths[0].read_text())
+    if "trace" in workload:
+        workload["trace"]["file"] = str(paths[0].parent / workload["trace"]["file"])
+    return workload
 
 
 def retime(workload: Table, lengths: list[float]) -> None:
