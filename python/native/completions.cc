@@ -257,7 +257,7 @@ class Completions {
       return to_object(BoundClaim{call.worker, std::move(*claim)});
     }
     if (auto* many = std::get_if<std::vector<Result<Claim>>>(&outcome)) return to_list(call.worker, *many);
-    if (auto* many = std::get_if<std::vector<Result<>>>(&outcome)) return call.accesses.to_list(*many);
+    if (auto* many = std::get_if<std::vector<Result<>>>(&outcome)) return HeldAccesses::to_list(*many);
     if (const auto* flag = std::get_if<bool>(&outcome)) return py::bool_(*flag);
     if (const auto* number = std::get_if<uint64_t>(&outcome)) return py::int_(*number);
     return call.result;
@@ -323,7 +323,7 @@ py::object write_many(Completions& self, const SharedWorker& worker, const py::i
   call.quick = call.accesses.size() <= kLargestQuickAccess;
   const auto writes = call.accesses.accesses<const std::byte>();
   return self.start<std::vector<Result<>>>(
-      std::move(call), [&](auto done) { worker->write_many_async(writes, done, to_timeout(timeout)); });
+      std::move(call), [&](auto done) { worker->write_many_async(writes.items, done, to_timeout(timeout)); });
 }
 
 py::object read_many(Completions& self, const SharedWorker& worker, const py::iterable& items,
@@ -332,7 +332,7 @@ py::object read_many(Completions& self, const SharedWorker& worker, const py::it
   call.quick = call.accesses.size() <= kLargestQuickAccess;
   const auto reads = call.accesses.accesses<std::byte>();
   return self.start<std::vector<Result<>>>(
-      std::move(call), [&](auto done) { worker->read_many_async(reads, done, to_timeout(timeout)); });
+      std::move(call), [&](auto done) { worker->read_many_async(reads.items, done, to_timeout(timeout)); });
 }
 
 py::object release(Completions& self, BoundClaim& bound, double timeout) {

@@ -73,26 +73,32 @@ class HeldAccesses {
       if (fields.size() != 3) throw py::type_error("each item must be a (claim, offset, buffer)");
       py::object claim = to_claim(fields[0], "an item's claim must be a Claim");
       items_.push_back({std::move(claim), to_unsigned(fields[1], "offset"), Buffers(fields[2], open)});
-      // The library counts buffers, of which an item may have none.
       if (items_.size() > kMostClaimsAtOnce) {
         throw py::value_error(fmt::format("one call takes at most {} items", kMostClaimsAtOnce));
       }
     }
   }
 
-  // One for each buffer.
   template <typename Byte>
-  std::vector<ClaimAccess<Byte>> accesses() const {
-    std::vector<ClaimAccess<Byte>> all;
-    all.reserve(items_.size());
-    for (const auto& [claim, start, buffers] : items_) {
-      uint64_t offset = start;
-      for (const PythonBuffer& buffer : buffers) {
-        all.push_back({&Boxed<BoundClaim>::unbox(claim)->claim, offset, buffer.bytes()});
-        offset += buffer.bytes().size();
-      }
+  struct List {
+    std::vector<std::span<Byte>> parts;
+    std::vector<ClaimAccess<Byte>> items;  // which point into those
+  };
+  // An item is one access, so that its error holds for all of its buffers.
+  template <typename Byte>
+  List<Byte> accesses() const {
+    List<Byte> list;
+    for (const Item& item : items_) {
+      for (const PythonBuffer& buffer : item.buffers) list.parts.push_back(buffer.bytes());
     }
-    return all;
+    std::span rest(list.parts);
+    list.items.reserve(items_.size());
+    for (const auto& [claim, offset, buffers] : items_) {
+      list.items.push_back(
+          {&Boxed<BoundClaim>::unbox(claim)->claim, offset, {}, rest.first(buffers.count())});
+      rest = rest.subspan(buffers.count());
+    }
+    return list;
   }
 
   size_t size() const {
@@ -101,16 +107,12 @@ class HeldAccesses {
     return sum;
   }
 
-  // For each item, None or the first error of its buffers.
-  py::list to_list(std::span<const Result<>> outcomes) const {
+  // For each item, None or its error.
+  static py::list to_list(std::span<const Result<>> outcomes) {
     py::list list;
     Exceptions exceptions;
-    for (const Item& item : items_) {
-      const auto own = outcomes.first(item.buffers.count());
-      const auto failed = std::ranges::find(own, false, &Result<>::ok);
-      list.append(failed == own.end() ? py::none() : exceptions.of(failed->error()));
-      outcomes = outcomes.subspan(own.size());
-    }
+    for (const Result<>& outcome : outcomes)
+      list.append(outcome.ok() ? py::none() : exceptions.of(outcome.error()));
     return list;
   }
 

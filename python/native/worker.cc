@@ -83,13 +83,14 @@ uint64_t release_many(Worker& self, const py::iterable& claims, double timeout) 
 py::list write_many(Worker& self, const py::iterable& items, double timeout) {
   const HeldAccesses held(items, PythonBuffer::to_send);
   const auto writes = held.accesses<const std::byte>();
-  return held.to_list(without_gil([&] { return self.write_many(writes, to_timeout(timeout)); }));
+  return HeldAccesses::to_list(
+      without_gil([&] { return self.write_many(writes.items, to_timeout(timeout)); }));
 }
 
 py::list read_many(Worker& self, const py::iterable& items, double timeout) {
   const HeldAccesses held(items, PythonBuffer::to_fill);
   const auto reads = held.accesses<std::byte>();
-  return held.to_list(without_gil([&] { return self.read_many(reads, to_timeout(timeout)); }));
+  return HeldAccesses::to_list(without_gil([&] { return self.read_many(reads.items, to_timeout(timeout)); }));
 }
 
 py::object accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {

@@ -50,6 +50,17 @@ def test_each_item_has_its_own_outcome(configure):
     assert claims[0].held_blocks == []
 
 
+def test_a_list_that_is_refused_as_busy_has_sent_none_of_its_buffers(configure):
+    worker = configure(size="8GiB").start().connect()
+    page = b"x" * BLOCK
+    for _ in range(10):
+        claims = [worker.claim(1000) for _ in range(2)]
+        outcomes = worker.write_many([(claim, 0, [page] * 1000) for claim in claims], timeout=0.03)
+        for claim, outcome in zip(claims, outcomes, strict=True):
+            assert getattr(outcome, "reason", "") != "busy" or claim.read(0, 1) == b"\0"
+        worker.release_many(claims)
+
+
 def test_one_bad_item_writes_nothing(one_cluster):
     worker = one_cluster.connect()
     claim, foreign = worker.claim(), one_cluster.connect(1).claim()
