@@ -13,6 +13,7 @@ enum class Feature : uint8_t {
   kQuorum = 2,        // the annex has the servers' names
   kWitnesses = 3,     // an agent shows the counts of its workers that have ended
   kManyDevices = 5,   // the party can use a pool of more than 16
+  kBookings = 6,      // see booking.h
   kLetters = 8,       // the pool-wide cache
   kFenceWorkers = 9,  // see Fence::workers_only
   kStripes = 10,      // see greeting.h
@@ -41,6 +42,7 @@ inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kGcm)
                                              .with(Feature::kPadding)
                                              .with(Feature::kSweep)
+                                             .with(Feature::kBookings)
                                              .with(Feature::kFenceWorkers)
                                              .with(Feature::kQuorum)
                                              .with(Feature::kManyDevices)

@@ -13,7 +13,7 @@ struct Wording {
 constexpr auto kOps = std::to_array<Wording>({
     {"unknown"},    {"load"},   {"store"},  {"cas"},         {"attach"},      {"fence"},  {"open-slot"},
     {"fence-slot"}, {"ring"},   {"expire"}, {"worker-name"}, {"worker-loss"}, {"revoke"}, {"sweep"},
-    {"testify"},    {"listen"}, {"letter"}, {"recall"},      {"changes"},
+    {"testify"},    {"listen"}, {"letter"}, {"recall"},      {"changes"},     {"book"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({

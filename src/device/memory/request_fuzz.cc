@@ -2,6 +2,7 @@
 // bystander must keep its block and bytes, and the counts and the log must agree with the table.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "core/protocol/booking.h"
 #include "core/protocol/sweep.h"
 #include "core/protocol/testimony.h"
 #include "device/memory/testing.h"
@@ -93,6 +94,7 @@ class Fuzzer : public Rig {
       add(SlotCommand{Epoch{number()}, static_cast<Slot>(number())});
     }
     if (op == Op::kChanges) add(uint64_t{number()});
+    if (op == Op::kBook) add(Booking{number(), Duration(number()), static_cast<Booking::Kind>(small(3))});
     if (op == Op::kRing) add(head);
     if (op == Op::kSweep) add(SweepStep{static_cast<Stale>(small(2))});
     for (uint64_t entries = small(4); entries > 0; --entries) {

@@ -13,6 +13,8 @@ constexpr uint64_t kLeastLent = 16 << 10;
 constexpr uint64_t kMostBacklog = 4 * kPieceBytes;
 // Less is over before another thread has woken.
 constexpr uint64_t kLeastStriped = 1 << 20;
+// Less gains too little from being booked to be worth a request.
+constexpr uint64_t kLeastBooked = 1 << 20;
 
 uint64_t room_for(uint64_t length) { return std::max(length, kShortRoom / kMaxBatch); }
 
@@ -41,10 +43,50 @@ bool BulkChannel::is_hopeless(const Sender& sender, uint64_t waiting_ahead, bool
 
 bool BulkChannel::admits(Sender& sender, TimeLimit limit) {
   sender.limit_ = limit;
-  return may_send(sender) || !is_hopeless(sender, queue_of(sender).waiting, true);
+  if (!may_send(sender) && is_hopeless(sender, queue_of(sender).waiting, true)) return false;
+  if (is_booked(sender)) book(sender);
+  return true;
+}
+
+bool BulkChannel::is_booked(const Sender& sender) const {
+  return sender.size() >= kLeastBooked && sender.limit_ && links_.is_ready(0) &&
+         links_.features().has(Feature::kBookings);
+}
+
+// It waits for the answer only if the device may be crowded, so steady traffic pays no round trip.
+void BulkChannel::book(Sender& sender) {
+  const Duration timeout = sender.limit_->timeout;
+  sender.awaits_booking_ = uncrowded_at_ < runtime_.now() - timeout / 8;
+  send_booking(sender.awaits_booking_ ? Booking::Kind::kAsk : Booking::Kind::kTell,
+               long_.waiting + sender.size(), timeout, sender.weak_from_this());
+}
+
+// One that had yet to send says nothing of the device, unless others' data moved meanwhile.
+void BulkChannel::report_miss(const Sender& sender) {
+  if (is_booked(sender) && (sender.sent_ > 0 || runtime_.now() < data_moved_at_ + sender.limit_->timeout / 2))
+    send_booking(Booking::Kind::kMiss, long_.waiting - sender.owed_, sender.limit_->timeout);
+}
+
+// With no answer the access goes, and meets whatever is wrong.
+void BulkChannel::send_booking(Booking::Kind kind, uint64_t bytes, Duration timeout,
+                               std::weak_ptr<Sender> asker) {
+  const Booking booking{bytes, std::clamp<Duration>(timeout, 0s, Booking::kLongestTimeout), kind};
+  links_.trunk().send(
+      Op::kBook, bytes_of(booking), {}, [this, asker = std::move(asker)](const ReplyView& reply) {
+        const Crowding crowding = reply.payload.empty() ? Crowding::kSome : read_as<Crowding>(reply.payload);
+        uncrowded_at_ = crowding == Crowding::kNone ? runtime_.now() : Instant::min();
+        const std::shared_ptr<Sender> sender = asker.lock();
+        if (sender && std::exchange(sender->awaits_booking_, false) && crowding == Crowding::kBusy &&
+            sender->in_line()) {
+          ++refusals_;
+          sender->refuse();
+        }
+        if (!long_.line.empty()) links_.is_ready(0) ? serve() : set(runtime_, runtime_.now());
+      });
 }
 
 bool BulkChannel::expire(const Sender& sender) {
+  report_miss(sender);
   const bool refused =
       sender.limit_ && forecast_.note_miss(runtime_.now(), *sender.limit_) && sender.sent_ == 0;
   refusals_ += static_cast<uint64_t>(refused);
@@ -56,8 +98,13 @@ void BulkChannel::shed(Queue& queue) {
   while (!queue.line.empty()) {
     const std::shared_ptr<Sender> last = queue.line.back();
     if (!is_hopeless(*last, queue.waiting - last->owed_, false)) return;
-    last->refuse();
+    refuse_late(*last);
   }
+}
+
+void BulkChannel::refuse_late(Sender& sender) {
+  report_miss(sender);
+  sender.refuse();
 }
 
 // While no link is open, one request is enough to dial, and to learn why that fails.
@@ -75,7 +122,8 @@ bool BulkChannel::trunk_takes(const Sender& sender) const {
 // The one with the least under way. The trunk comes last, so that the others' threads work while this one
 // does.
 std::optional<size_t> BulkChannel::stripe_for(const Queue& queue) const {
-  if (queue.line.empty() || !has_room(*queue.line.front())) return std::nullopt;
+  if (queue.line.empty() || queue.line.front()->awaits_booking_ || !has_room(*queue.line.front()))
+    return std::nullopt;
   std::optional<size_t> best;
   const auto consider = [&](size_t stripe) {
     if (!best || loads_[stripe].bytes < loads_[*best].bytes) best = stripe;
@@ -126,7 +174,7 @@ void BulkChannel::serve() {
     if (!for_short && !for_long) return;
     const std::shared_ptr<Sender> first = (for_long ? long_ : short_).line.front();
     if (is_hopeless(*first, 0, false)) {
-      first->refuse();
+      refuse_late(*first);
     } else if (first->take_turn(for_long.value_or(0))) {
       long_went_last_ = for_long.has_value();
     } else {

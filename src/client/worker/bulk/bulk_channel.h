@@ -5,6 +5,8 @@
 //
 // The oldest goes first and whole, since accesses that took turns would all time out half sent. Those of up
 // to one piece have a line of their own, so that they never wait for the whole of a long one.
+//
+// An access is refused if this line is too long for it, or if the device says that all lines together are.
 #pragma once
 
 #include <list>
@@ -12,6 +14,7 @@
 #include "client/worker/bulk/delay_window.h"
 #include "client/worker/bulk/forecast.h"
 #include "client/worker/bulk/stripes.h"
+#include "core/protocol/booking.h"
 #include "core/runtime/loan.h"
 
 namespace tenure::worker {
@@ -46,6 +49,7 @@ class BulkChannel final : private Runtime::Alarm {
     uint64_t rank_ = 0;  // in the order of arrival
     uint64_t owed_ = 0;  // its part of its line's `waiting`
     uint64_t sent_ = 0;
+    bool awaits_booking_ = false;
   };
 
   BulkChannel(Runtime& runtime, const Endpoint& endpoint, const Credential& credential, Channel& claims);
@@ -109,6 +113,11 @@ class BulkChannel final : private Runtime::Alarm {
   void hear(size_t stripe, const ReplyView& reply);
   bool is_hopeless(const Sender& sender, uint64_t waiting_ahead, bool is_new);
   void shed(Queue& queue);
+  void refuse_late(Sender& sender);
+  bool is_booked(const Sender& sender) const;
+  void book(Sender& sender);
+  void report_miss(const Sender& sender);
+  void send_booking(Booking::Kind kind, uint64_t bytes, Duration timeout, std::weak_ptr<Sender> asker = {});
 
   Runtime& runtime_;
   Stripes links_;
@@ -118,6 +127,7 @@ class BulkChannel final : private Runtime::Alarm {
   Queue long_;
   DelayWindow window_;
   Forecast forecast_;
+  Instant uncrowded_at_ = Instant::min();  // when the device said so, unless it has since said otherwise
   bool long_went_last_ = false;
   uint64_t stored_this_turn_ = 0;
   uint64_t arrivals_ = 0;

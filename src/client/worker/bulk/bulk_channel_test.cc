@@ -85,12 +85,14 @@ class Path : public control::TestPool {
       wire_.requests.back().end_loan();
     }
     void lend(Op op, ByteView first, Loan loan) override {
-      const uint64_t size = wire_.is_bulk ? read_as<Range>(first).length : 0;
+      const uint64_t size = wire_.is_bulk && op != Op::kBook ? read_as<Range>(first).length : 0;
       wire_.requests.push_back({op, copy_of(first), std::move(loan)});
       wire_.bytes += size;
       path_.free_at_ =
           std::max(path_.free_at_, path_.now()) + path_.per_kib * static_cast<int64_t>(size >> 10);
-      path_.timers_.push_back(path_.at(path_.free_at_ + path_.round_trip, [&path = path_, &wire = wire_] {
+      // A device serves an idle link's small request ahead of others' data.
+      const Instant served = op == Op::kBook && wire_.requests.size() == 1 ? path_.now() : path_.free_at_;
+      path_.timers_.push_back(path_.at(served + path_.round_trip, [&path = path_, &wire = wire_] {
         ++wire.arrived;
         path.deliver(wire);
       }));
@@ -148,12 +150,16 @@ class Bulk : public testing::Test {
   }
 
   const Call& access(uint64_t offset, Buffer buffer, Duration timeout = 10s) {
+    return access(core, claim, offset, std::move(buffer), timeout);
+  }
+  const Call& access(WorkerCore& worker, const Handle& handle, uint64_t offset, Buffer buffer,
+                     Duration timeout) {
     Call& call = calls.emplace_back();
-    core.access(claim, offset, std::move(buffer), timeout,
-                [this, &call, began = path.now()](Result<> result) {
-                  const std::string detail = result.ok() ? "ok" : Unavailable(result.error()).reason();
-                  call = {detail.empty() ? "failed" : detail, path.now() - began};
-                });
+    worker.access(handle, offset, std::move(buffer), timeout,
+                  [this, &call, began = path.now()](Result<> result) {
+                    const std::string detail = result.ok() ? "ok" : Unavailable(result.error()).reason();
+                    call = {detail.empty() ? "failed" : detail, path.now() - began};
+                  });
     return call;
   }
   const Call& finish(const Call& call) {
@@ -197,6 +203,67 @@ TEST_F(Overload, TwiceTheCapacityLeavesTheGoodputAndIsRefusedAtOnceWithNothingSe
   EXPECT_GE(std::ranges::count_if(calls, at_once), count("busy") - 5);
   EXPECT_LE(channel().changes_sent(), (600 - count("busy")) * (kMiB / kPieceBytes));
   EXPECT_EQ(core.router().refused_as_busy(0), count("busy"));
+}
+
+TEST_F(Overload, ManyWorkersWithOneValueEachAreRefusedTogetherWithinARoundTrip) {
+  struct Other {
+    explicit Other(Runtime& runtime) : core(runtime) {}
+    WorkerCore core;
+    Handle claim;
+  };
+  std::deque<Other> others;
+  for (uint16_t head = 1; head <= 64; ++head) {
+    Grant own{.devices = grant.devices};
+    own.devices[0].credential = Credential{path.rigs[0].worker(head).identity()};
+    Other& other = others.emplace_back(path);
+    other.core.update(own);
+    other.core.claim({1}, 1s, [&other](Result<Handle> result) { other.claim = std::move(result.value()); });
+    path.pass(10ms);
+    finish(access(other.core, other.claim, 0, mib().first(8), 1s));
+  }
+  const auto offer = [&](size_t count) {
+    for (size_t call = 0; call < count; ++call, path.pass(5ms)) {
+      Other& other = others[call % others.size()];
+      access(other.core, other.claim, 0, mib(), 200ms);
+    }
+  };
+  offer(256);
+  const size_t before = calls.size();
+  offer(256);
+  path.pass(1s);
+  calls.erase(calls.begin(), calls.begin() + static_cast<ptrdiff_t>(before));
+  EXPECT_GE(count("ok"), 120);
+  const auto at_once = [](const Call& call) { return call.outcome == "busy" && call.took < 1ms; };
+  EXPECT_EQ(std::ranges::count_if(calls, at_once), 256 - count("ok"));
+}
+
+TEST_F(Bulk, OnlyAnAccessAfterALullWaitsToBeBookedAndOnlyIfTheDeviceTakesBookings) {
+  path.round_trip = 10ms;
+  const auto round_trips = [this] {
+    return finish(access(0, Source(value).first(kMiB), 1s)).took / path.round_trip;
+  };
+  read(0, 8);
+  EXPECT_EQ(round_trips(), 2);
+  for (int call = 0; call < 20; ++call) EXPECT_EQ(round_trips(), 1);
+  path.pass(1s);
+  EXPECT_EQ(round_trips(), 2);
+
+  path.features = kOwnFeatures.without(Feature::kBookings);
+  Path::cut(*path.stripe(0));
+  read(0, 8);
+  path.pass(1s);
+  EXPECT_EQ(round_trips(), 1);
+}
+
+TEST_F(Bulk, AnAccessGoesThoughItsBookingIsLostWithItsLink) {
+  read(0, 8);
+  path.held = 0;
+  const Call& call = access(0, Source(value));
+  path.pass(1ms);
+  ASSERT_EQ(path.stripe(0)->requests.front().op, Op::kBook);
+  Path::cut(*path.stripe(0));
+  path.let_go();
+  EXPECT_EQ(finish(call).outcome, "ok");
 }
 
 TEST_F(Overload, ADeepLineThatEndsInTimeIsNotRefusedThoughTheDeviceStallsAndHurriedCallsAre) {

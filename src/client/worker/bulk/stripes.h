@@ -17,6 +17,7 @@ class Stripes {
           Runtime::Callback on_ready);
 
   Channel& trunk() { return trunk_; }
+  Features features() const { return trunk_.features(); }
   size_t backlog() const { return trunk_.backlog(); }
   // REQUIRES: it is the trunk, is ready, or has a request unanswered.
   Channel& operator[](size_t stripe) { return stripe == 0 ? trunk_ : *others_[stripe - 1].channel; }
