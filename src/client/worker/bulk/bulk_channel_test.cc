@@ -318,6 +318,7 @@ class Striped : public Bulk {
   void SetUp() override {
     Bulk::SetUp();
     path.cores = 3;
+    read(0, 8);  // so that the next access is booked, and later ones need not wait for the trunk
     finish(access(0, Source(value)));
     path.pass(10ms);
     ASSERT_TRUE(channel().links().is_ready(3));
