@@ -57,8 +57,8 @@ void Bookings::settle(DeviceTime now) {
   });
 }
 
-// The part of the timeout that other lines would take. What is due sooner counts whole. Of the rest, as much
-// moves as of the asker's, since hosts have equal shares, and so have the lines of one.
+// The part of the timeout that what is booked would take. What is due sooner counts whole. Of the rest, as
+// much moves as of the asker's, since hosts have equal shares, and so have the lines of one.
 double Bookings::backlog(const Host& own, Slot slot, const Booking& booking, DeviceTime now) const {
   const double room = pace_ * in_seconds(booking.timeout);
   if (room == 0) return 0;
@@ -69,6 +69,7 @@ double Bookings::backlog(const Host& own, Slot slot, const Booking& booking, Dev
     if (other != slot) siblings += is_sooner(line) ? line.owed : std::min(line.owed, asked);
   }
   double others = 0;
+  double sharers = 0;
   for (const auto& [head, host] : hosts_) {
     double all = 0;
     double sooner = 0;
@@ -76,10 +77,15 @@ double Bookings::backlog(const Host& own, Slot slot, const Booking& booking, Dev
       all += line.owed;
       sooner += is_sooner(line) ? line.owed : 0;
     }
+    sharers += all > 0 ? 1 : 0;
     if (&host != &own)
       others += std::min(all, std::max(siblings + asked, std::min(sooner, kMostPerHost * room)));
   }
-  return (siblings + others) / room;
+  // What the asker's line has already goes first, and at the pace of its share.
+  const auto line = own.lines.find(slot);
+  const double own_wait =
+      line == own.lines.end() ? 0 : line->second.owed * sharers * static_cast<double>(own.lines.size());
+  return std::max(siblings + others, own_wait) / room;
 }
 
 // From 2 for a host that has had nothing, down through 1 for one that has had what most bytes' hosts have.

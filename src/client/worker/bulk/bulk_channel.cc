@@ -26,7 +26,7 @@ bool overlap(const Range& one, const Range& other) {
 
 BulkChannel::BulkChannel(Runtime& runtime, const Endpoint& endpoint, const Credential& credential,
                          Channel& claims)
-    : runtime_(runtime), links_(runtime, endpoint, credential, [this] { serve(); }) {
+    : runtime_(runtime), claims_(claims), links_(runtime, endpoint, credential, [this] { serve(); }) {
   claims.pair_with(links_.trunk());
 }
 
@@ -71,8 +71,11 @@ void BulkChannel::report_miss(const Sender& sender) {
 void BulkChannel::send_booking(Booking::Kind kind, uint64_t bytes, Duration timeout,
                                std::weak_ptr<Sender> asker) {
   const Booking booking{bytes, std::clamp<Duration>(timeout, 0s, Booking::kLongestTimeout), kind};
-  links_.trunk().send(
-      Op::kBook, bytes_of(booking), {}, [this, asker = std::move(asker)](const ReplyView& reply) {
+  // On the trunk an answer would come behind the pieces that are under way.
+  const bool overtakes =
+      kind == Booking::Kind::kAsk && claims_.is_open() && claims_.features().has(Feature::kBookings);
+  (overtakes ? claims_ : links_.trunk())
+      .send(Op::kBook, bytes_of(booking), {}, [this, asker = std::move(asker)](const ReplyView& reply) {
         const Crowding crowding = reply.payload.empty() ? Crowding::kSome : read_as<Crowding>(reply.payload);
         uncrowded_at_ = crowding == Crowding::kNone ? runtime_.now() : Instant::min();
         const std::shared_ptr<Sender> sender = asker.lock();

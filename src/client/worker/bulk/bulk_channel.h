@@ -120,6 +120,7 @@ class BulkChannel final : private Runtime::Alarm {
   void send_booking(Booking::Kind kind, uint64_t bytes, Duration timeout, std::weak_ptr<Sender> asker = {});
 
   Runtime& runtime_;
+  Channel& claims_;
   Stripes links_;
   std::array<Load, 1 + kMaxStripes> loads_;
   size_t width_ = 1;  // the stripes that long senders may use now

@@ -257,12 +257,9 @@ TEST_F(Bulk, OnlyAnAccessAfterALullWaitsToBeBookedAndOnlyIfTheDeviceTakesBooking
 
 TEST_F(Bulk, AnAccessGoesThoughItsBookingIsLostWithItsLink) {
   read(0, 8);
-  path.held = 0;
   const Call& call = access(0, Source(value));
-  path.pass(1ms);
-  ASSERT_EQ(path.stripe(0)->requests.front().op, Op::kBook);
-  Path::cut(*path.stripe(0));
-  path.let_go();
+  ASSERT_EQ(path.wires.front().requests.back().op, Op::kBook);
+  Path::cut(path.wires.front());
   EXPECT_EQ(finish(call).outcome, "ok");
 }
 
@@ -318,7 +315,7 @@ class Striped : public Bulk {
   void SetUp() override {
     Bulk::SetUp();
     path.cores = 3;
-    read(0, 8);  // so that the next access is booked, and later ones need not wait for the trunk
+    read(0, 8);  // so that the next access is booked, and later ones ask nothing on the claims link
     finish(access(0, Source(value)));
     path.pass(10ms);
     ASSERT_TRUE(channel().links().is_ready(3));
