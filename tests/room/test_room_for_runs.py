@@ -95,6 +95,33 @@ def test_one_add_gets_room_from_caches_that_evict(configure, contiguous, devices
     assert len(cluster.connect(1).accept("weights").blocks) == 512
 
 
+def test_a_large_pool_keeps_a_run_ready_for_when_its_cache_would_be_too_slow(configure):
+    cluster = configure(size="256GiB").start()
+    worker, held = cluster.connect(0), [None] * 2048
+
+    def replace(place):
+        def victim():
+            claim, held[place] = held[place], None
+            return claim
+
+        with contextlib.suppress(tenure.Refused):
+            held[place] = worker.claim(64, evict=victim)
+
+    def is_ready_after_a_turnover():
+        for place in range(len(held)):
+            replace(place)
+        return 512 <= cluster.status()["free"] < 576
+
+    for place in range(len(held)):
+        replace(place)
+    wait_until(is_ready_after_a_turnover, timeout=60)
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(cluster.connect(1).claim, 512, contiguous=True, wait=True, timeout=30)
+        while not run.done():
+            replace(0)
+    assert run.exception() is None
+
+
 @pytest.mark.parametrize("fate", ["killed", "paused"])
 def test_room_is_kept_for_a_run_only_while_its_worker_runs(configure, fate):
     cluster = configure(hosts=3, size="4GiB").start()

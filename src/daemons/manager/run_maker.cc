@@ -12,7 +12,8 @@ using enum WorkerRecord::Flag;
 
 constexpr Duration kLongestStep = 2s;
 constexpr Duration kAskAgain = 1s;
-constexpr Duration kRest = 400ms;  // of a run for which no device had a place
+constexpr Duration kRest = 400ms;       // of a run for which no device had a place
+constexpr BlockCount kSparePart = 256;  // of the pool, at most
 
 // A listener frees the very blocks that it is asked for. The others free them when their turn comes.
 std::optional<unsigned> slowness_of(const WorkerUse& worker) {
@@ -25,6 +26,17 @@ std::optional<unsigned> slowness_of(const WorkerUse& worker) {
 Clearing::Party party_of(const HostUse& host, const WorkerUse& worker) {
   return worker.slot == kSlotOfAdds ? Clearing::add_to(host.head)
                                     : Clearing::party_of(host.head, worker.slot);
+}
+
+bool needs_a_spare(const PoolUse& pool) {
+  BlockCount capacity = 0;
+  for (const DeviceUse& use : pool.devices) capacity += use.counted ? use.capacity : 0;
+  BlockCount slow = 0;
+  for (const HostUse& host : pool.hosts) {
+    for (const WorkerUse& worker : host.workers)
+      slow += worker.record.has(kEvicts) && slowness_of(worker) > 1U ? worker.record.held : 0;
+  }
+  return capacity >= kSparePart * kSegmentBlocks && slow > capacity / 2;
 }
 
 bool is_same(Clearing one, Clearing other) {
@@ -48,6 +60,11 @@ Task<> replace(control::ManagerPort& port, Clearing expected, Clearing next) {
 void RunMaker::tend(PoolUse& pool) {
   note_waiters(pool);
   const bool stands = place_ && runtime_.now() < place_->seen_at + kFiguresLast;
+  if (stands && place_->clearing.party == kSpare) {
+    DeviceUse& use = pool.devices[place_->device];
+    use.capacity = beyond(use.capacity, place_->free);
+    use.cleared = place_->free;
+  }
   for (HostUse& host : pool.hosts) {
     for (WorkerUse& worker : host.workers) {
       if (!worker.record.lacks_a_run()) continue;
@@ -71,25 +88,30 @@ void RunMaker::tend(PoolUse& pool) {
 
 void RunMaker::note_waiters(const PoolUse& pool) {
   std::map<Party, Waiter> earlier = std::exchange(waiters_, {});
+  const auto note = [&](Party party, BlockCount blocks, std::bitset<kMaxDevices> lacks) {
+    Waiter& waiter = waiters_[party] = std::move(earlier[party]);
+    waiter.blocks = blocks;
+    waiter.devices.clear();
+    for (size_t device = 0; device < pool.devices.size(); ++device) {
+      const DeviceUse& use = pool.devices[device];
+      if (use.answers && use.counted && !lacks[device]) waiter.devices.push_back(device);
+    }
+    std::ranges::stable_sort(waiter.devices, std::greater(),
+                             [&pool](size_t device) { return pool.devices[device].free; });
+    if (waiter.devices.empty()) waiters_.erase(party);
+  };
+  if (needs_a_spare(pool)) note(kSpare, kSegmentBlocks, {});
   const auto has_waiter = [](const HostUse& host) {
     return std::ranges::any_of(host.workers, &WorkerRecord::lacks_a_run, &WorkerUse::record);
   };
-  if (std::ranges::none_of(pool.hosts, has_waiter)) return;
+  if (std::ranges::none_of(pool.hosts, has_waiter) && (waiters_.empty() || place_)) return;
   slowness_.clear();
   const PoolUse hopeful = without_hopeless_claims(pool);
   for (const HostUse& host : hopeful.hosts) {
     for (const WorkerUse& worker : host.workers) {
       const Party party = party_of(host, worker);
       if (const std::optional<unsigned> slowness = slowness_of(worker)) slowness_[party] = *slowness;
-      if (!worker.record.lacks_a_run()) continue;
-      Waiter& waiter = waiters_[party] = std::move(earlier[party]);
-      waiter.blocks = worker.record.claim;
-      waiter.devices.clear();
-      for (size_t device = 0; device < pool.devices.size(); ++device) {
-        if (pool.devices[device].answers && !host.lacks[device]) waiter.devices.push_back(device);
-      }
-      std::ranges::stable_sort(waiter.devices, std::greater(),
-                               [&pool](size_t device) { return pool.devices[device].free; });
+      if (worker.record.lacks_a_run()) note(party, worker.record.claim, host.lacks);
     }
   }
 }
@@ -103,7 +125,8 @@ Task<bool> RunMaker::step(std::vector<size_t> devices) {
   co_await follow_standing(std::move(devices));
   if (!place_) co_await choose_next();
   if (!place_) co_return false;
-  const bool goes_on = co_await keep_up(*place_);
+  bool goes_on = co_await pass_on_spare(*place_);
+  if (goes_on) goes_on = co_await keep_up(*place_);
   if (goes_on) co_return true;
   Task<> ending = give_up(std::move(*place_));
   place_.reset();
@@ -134,14 +157,34 @@ Task<> RunMaker::follow_standing(std::vector<size_t> devices) {
   co_await ending;
 }
 
-Task<> RunMaker::choose_next() {
-  const auto is_due = [this](const auto& each) { return runtime_.now() >= each.second.rests_until; };
+// The spare comes after all others.
+std::optional<RunMaker::Party> RunMaker::next_due() const {
+  const auto is_due = [this](const auto& each) {
+    return runtime_.now() >= each.second.rests_until && (each.first != kSpare || waiters_.size() == 1);
+  };
   auto next = std::find_if(waiters_.upper_bound(last_), waiters_.end(), is_due);
   if (next == waiters_.end()) next = std::ranges::find_if(waiters_, is_due);
-  if (next == waiters_.end()) co_return;
-  const Party party = last_ = next->first;
-  const size_t device = next->second.devices[next->second.searches % next->second.devices.size()];
-  RunTerms terms{next->second.blocks, slowness_, next->second.shunned[device]};
+  return next == waiters_.end() ? std::nullopt : std::optional(next->first);
+}
+
+Task<bool> RunMaker::pass_on_spare(Place& place) {
+  const Party party = next_due().value_or(kSpare);
+  if (place.clearing.party != kSpare || party == kSpare) co_return true;
+  if (waiters_.at(party).blocks > place.clearing.blocks()) co_return false;
+  const Clearing spare = place.clearing;
+  place.clearing.party = last_ = party;
+  place.since = place.gained_at = runtime_.now();
+  co_await replace(replicas_.ports()[place.device], spare, place.clearing);
+  co_return true;
+}
+
+Task<> RunMaker::choose_next() {
+  const std::optional<Party> due = next_due();
+  if (!due) co_return;
+  const Party party = last_ = *due;
+  Waiter& next = waiters_.at(party);
+  const size_t device = next.devices[next.searches % next.devices.size()];
+  RunTerms terms{next.blocks, slowness_, next.shunned[device]};
   terms.slowness.erase(party);  // it may be doing nothing but wait
 
   control::ManagerPort& port = replicas_.ports()[device];
@@ -176,6 +219,11 @@ Task<bool> RunMaker::keep_up(Place& place) {
   const Instant now = runtime_.now();
   const BlockCount free = std::ranges::count_if(words, &Word::is_free);
   if (std::exchange(place.free, free) < free) place.gained_at = now;
+  if (party == kSpare && free == blocks) {
+    waiter.patience = kFirstPatience;
+    waiter.shunned.clear();
+    co_return true;
+  }
   // The last victim takes about as long to come as all the others did.
   if (now > place.gained_at + std::max(waiter.patience, place.gained_at - place.since)) {
     const auto stuck = std::ranges::find_if_not(words, &Word::is_free);

@@ -1,5 +1,8 @@
 // Makes room for one run at a time, among those that wait and fit their shares. It keeps a Clearing for it,
 // and asks those who hold blocks there to free them and not to renew them. Managers agree through that word.
+//
+// Caches that do not listen empty a place only as they turn over. So while no run waits, a large pool of such
+// caches keeps a spare place ready, and the next run is given that.
 #pragma once
 
 #include "control/offers/request.h"
@@ -20,6 +23,7 @@ class RunMaker {
  private:
   using Party = Clearing::Party;
   static constexpr Duration kFirstPatience = 2s;
+  static constexpr Party kSpare = UINT16_MAX;  // waits like an add, but never claims
 
   struct Waiter {
     BlockCount blocks = 0;
@@ -44,8 +48,10 @@ class RunMaker {
   Task<> step_in_time(std::vector<size_t> devices);
   Task<bool> step(std::vector<size_t> devices);
   Task<> follow_standing(std::vector<size_t> devices);
+  std::optional<Party> next_due() const;
   Task<> choose_next();
-  Task<bool> keep_up(Place& place);  // false if it should be given up
+  Task<bool> pass_on_spare(Place& place);  // false if it is in a run's way
+  Task<bool> keep_up(Place& place);        // false if it should be given up
   Task<> give_up(Place place);
 
   Runtime& runtime_;
