@@ -14,6 +14,7 @@ void FairShare::follow(const Figures& fresh, Instant until) {
   figures_ = fresh;
   until_ = until;
   last_limit_ = limit();
+  last_most_reserved_ = fresh.most_reserved;
   few_were_free_ = std::reduce(fresh.free.begin(), fresh.free.end(), BlockCount{}) <
                    router_.capacity_of(router_.serving() & DeviceSet(fresh.counted)) / kFewFree;
   const size_t place = raw(fresh.place);

@@ -25,6 +25,7 @@ class FairShare {
   }
   // Shares bind only some tenths of a second after the last blocks have gone, so few free ones count too.
   bool was_full_lately() const { return had_figures_lately() && (last_limit_ || few_were_free_); }
+  BlockCount last_most_reserved() const { return last_most_reserved_; }
 
   std::optional<BlockCount> limit() const;
   BlockCount held() const;  // of that
@@ -61,6 +62,7 @@ class FairShare {
   const Demand& demand_;
   std::optional<Figures> figures_;
   std::optional<BlockCount> last_limit_;  // these outlast the figures
+  BlockCount last_most_reserved_ = 0;
   bool few_were_free_ = false;
   Instant until_ = Instant::min() + kFiguresLast;
   BlockCount free_or_own_ = 0;  // on the placed device, when those came

@@ -53,9 +53,9 @@ class Claimer final : private OpenOrder::Book {
   int64_t held_back() const;  // in the outboxes, and spare
   // The devices on which the worker is known to hold a run of that length.
   DeviceSet with_own_run(BlockCount blocks) const;
-  // Its orders are piling up under a share. Near that it then only renews, which loses no race.
+  // Its orders are piling up under a share. It then keeps to that even once its figures have lapsed.
   bool is_swamped() const { return runtime_.now() < swamped_until_; }
-  // Blocks of victims that it then keeps for later inserts, since it would not claim them back.
+  // Blocks of victims that it then keeps for later inserts, to save freeing and claiming them.
   int64_t most_kept() const { return is_swamped() ? static_cast<int64_t>(router_.held() / 16) : 0; }
   uint64_t grants() const { return grants_; }
   // Whether an order is waiting for the reserve's room, so that no refill may take it again.
