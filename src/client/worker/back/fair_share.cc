@@ -15,14 +15,25 @@ void FairShare::follow(const Figures& fresh, Instant until) {
   until_ = until;
   last_limit_ = limit();
   last_most_reserved_ = fresh.most_reserved;
-  few_were_free_ = std::reduce(fresh.free.begin(), fresh.free.end(), BlockCount{}) <
-                   router_.capacity_of(router_.serving() & DeviceSet(fresh.counted)) / kFewFree;
+  const BlockCount free = std::reduce(fresh.free.begin(), fresh.free.end(), BlockCount{});
+  const BlockCount before = std::exchange(not_others_, free + held());
+  others_take_the_last_ = few_are_free() && (others_take_the_last_ || not_others_ < before);
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
   // A victim that is renewed is not one again for long, so both halves of the part are freed as they come.
   const auto moved = static_cast<BlockCount>(std::ceil(2 * fresh.move * static_cast<double>(there)));
   free_or_own_ = there + fresh.free[place];
   keep_ = moved > 0 ? beyond(there, moved) : Figures::kNoShare;
+}
+
+bool FairShare::is_contested() const {
+  return recent_limit() || (others_take_the_last_ && figures() != nullptr && few_are_free());
+}
+
+// Its own releases since the figures count. If it has gained much more than was free, others have released.
+bool FairShare::few_are_free() const {
+  const auto [less, more] = std::minmax({not_others_, held()});
+  return more - less < router_.capacity_of(router_.serving() & DeviceSet(figures_->counted)) / kFewFree;
 }
 
 std::optional<BlockCount> FairShare::limit() const {

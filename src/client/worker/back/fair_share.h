@@ -23,8 +23,8 @@ class FairShare {
   std::optional<BlockCount> recent_limit() const {
     return last_limit_ && had_figures_lately() ? last_limit_ : std::nullopt;
   }
-  // Shares bind only some tenths of a second after the last blocks have gone, so few free ones count too.
-  bool was_full_lately() const { return had_figures_lately() && (last_limit_ || few_were_free_); }
+  // Shares bind only some tenths of a second after the last blocks have gone, so a race for those counts too.
+  bool is_contested() const;
   BlockCount last_most_reserved() const { return last_most_reserved_; }
 
   std::optional<BlockCount> limit() const;
@@ -53,6 +53,7 @@ class FairShare {
 
  private:
   bool had_figures_lately() const { return runtime_.now() < until_ + 5s; }
+  bool few_are_free() const;
   int64_t spare() const;
   int64_t bounded_allowance(BlockCount blocks) const;
   const Search& search(size_t device) const { return router_.tenancy(device)->search; }
@@ -63,7 +64,8 @@ class FairShare {
   std::optional<Figures> figures_;
   std::optional<BlockCount> last_limit_;  // these outlast the figures
   BlockCount last_most_reserved_ = 0;
-  bool few_were_free_ = false;
+  bool others_take_the_last_ = false;
+  BlockCount not_others_ = 0;  // blocks that were free or its own, by the latest figures
   Instant until_ = Instant::min() + kFiguresLast;
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
