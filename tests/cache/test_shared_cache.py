@@ -42,6 +42,17 @@ def test_a_long_batch_is_gathered_from_several_holders(caches):
     assert caches[2].where_many(values) == [0, 1, 2] * 1000
 
 
+def test_threads_share_long_gets_of_several_holders(caches):
+    values = {f"key-{number}": value_of(number, 643 * KIB) for number in range(48)}
+    for head in (0, 2):
+        assert all(caches[head].set_many([*values.items()][head // 2 :: 2]))
+    with ThreadPoolExecutor(6) as threads:
+        gets = threads.map(
+            lambda _: caches[1].get_many([*values, "other"]) == [*values.values(), None], range(12)
+        )
+    assert all(gets)
+
+
 def test_a_remote_value_must_fit_its_buffers(caches):
     value = value_of(1, 300 * KIB)
     assert caches[0].set("key", value)

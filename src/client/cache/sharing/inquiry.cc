@@ -1,22 +1,32 @@
 #include "client/cache/sharing/inquiry.h"
 
+#include <ranges>
+
 #include "client/cache/sharing/asks.h"
+#include "client/cache/sharing/courier.h"
+#include "core/net/poller.h"
 
 namespace tenure::cache {
 namespace {
 
+constexpr uint64_t kLeastForThread = 4 << 20;
+
 class Inquiry {
  public:
   Inquiry(Lines& lines, Hints& hints, Errand errand, std::span<Sought> keys)
-      : lines_(lines), hints_(hints), keys_(keys), asks_(lines, errand) {}
+      : lines_(lines), hints_(hints), errand_(errand), keys_(keys) {}
 
   void run(Switchboard& board, std::optional<Head> known_holder) {
-    for (const auto& [holder, keys] : by_holder(known_holder)) {
-      if (board.shuns(holder)) continue;
-      for (size_t first = 0; first < keys.size(); first += kMostAsked)
-        ask(holder, std::span(keys).subspan(first, std::min(kMostAsked, keys.size() - first)));
+    const std::vector<std::vector<PlannedAsk>> parts = plan(board, known_holder);
+    std::list<Courier> couriers;
+    for (const auto& part : parts | std::views::drop(1)) couriers.emplace_back(lines_, board, part);
+    ask(board, parts[0]);
+    std::vector<PlannedAsk> left;
+    for (size_t at = 1; Courier & courier : couriers) {
+      if (!courier.finish()) left.insert(left.end(), parts[at].begin(), parts[at].end());
+      ++at;
     }
-    asks_.finish(board);
+    if (!left.empty()) ask(board, left);
     for (size_t at = 0; at < keys_.size(); ++at) {
       if (keys_[at].finding == Finding::kAbsent && other_holder(at) && !known_holder)
         wrong_hints_.push_back(at);
@@ -47,12 +57,42 @@ class Inquiry {
 
   size_t place_of(const Sought* key) const { return key - keys_.data(); }
 
-  void ask(Head holder, std::span<Sought* const> keys) {
-    const auto via = std::ranges::find_if(
-        keys, [&](Sought* key) { return asks_.prompt().test(hints_.device(place_of(key))); });
-    if (via == keys.end()) return;
-    const size_t device = hints_.device(place_of(*via));
-    asks_.send(holder, device, keys, [this, holder, device] { note_absence(holder, device); });
+  size_t threads_for(uint64_t bytes, Switchboard& board) const {
+    if (errand_ != Errand::kGet || bytes < 2 * kLeastForThread) return 1;
+    return 1 +
+           std::min<uint64_t>({bytes / kLeastForThread - 1, net::usable_cores() - 1, board.spare_seats()});
+  }
+
+  // A part for each thread, with about as many bytes as the others.
+  std::vector<std::vector<PlannedAsk>> plan(Switchboard& board, std::optional<Head> known_holder) const {
+    std::map<Head, std::vector<Sought*>> groups = by_holder(known_holder);
+    std::erase_if(groups, [&](const auto& group) { return board.shuns(group.first); });
+    uint64_t total = 0;
+    for (const Sought* key : groups | std::views::values | std::views::join) total += key->asked.most;
+    const uint64_t each = total / threads_for(total, board) + 1;
+    std::vector<std::vector<PlannedAsk>> parts(1);
+    uint64_t planned = 0;
+    for (const auto& [holder, keys] : groups) {
+      const DeviceSet prompt = lines_.prompt();
+      const auto via =
+          std::ranges::find_if(keys, [&](Sought* key) { return prompt[hints_.device(place_of(key))]; });
+      for (Sought* key : via == keys.end() ? std::span<Sought* const>() : keys) {
+        if (planned >= parts.size() * each) parts.emplace_back();
+        std::vector<PlannedAsk>& part = parts.back();
+        if (part.empty() || part.back().holder != holder || part.back().keys.size() == kMostAsked)
+          part.push_back({holder, hints_.device(place_of(*via))});
+        part.back().keys.push_back(key);
+        planned += key->asked.most;
+      }
+    }
+    return parts;
+  }
+
+  void ask(Switchboard& board, std::span<const PlannedAsk> planned) {
+    Asks asks(lines_, errand_);
+    for (const PlannedAsk& one : planned)
+      asks.send(one.holder, one.device, one.keys, [this, &one] { note_absence(one.holder, one.device); });
+    asks.finish(board);
   }
 
   // If its keeper listens there again, it publishes that device's hints again.
@@ -64,8 +104,8 @@ class Inquiry {
 
   Lines& lines_;
   Hints& hints_;
+  const Errand errand_;
   const std::span<Sought> keys_;
-  Asks asks_;
   std::vector<size_t> wrong_hints_;
 };
 

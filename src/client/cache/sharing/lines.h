@@ -74,6 +74,8 @@ class Lines {
   bool wait_for_letters(bool needed);
   bool is_interrupted() const { return interrupted_; }
   net::Loop& loop() { return loop_; }
+  Worker& worker() const { return worker_; }
+  const Waits& waits() const { return waits_; }
 
  private:
   class Line;
