@@ -94,7 +94,8 @@ def test_a_cache_pays_a_debt_once_however_many_threads_insert(configure, how):
     cluster.tenure("quota", 0, 4000 * BLOCK)
     worker = cluster.connect(0)
     cache = Evicting(worker, [worker.claim(4) for _ in range(1000)])
-    insert = worker.claim if how == "claim" else worker.reserve().take
+    # A reserve of no given size, with the victims for its next refill, may take a quarter of the quota.
+    insert = worker.claim if how == "claim" else worker.reserve(64).take
     sizes, done = [], threading.Event()
 
     def spill():
