@@ -37,7 +37,7 @@ class Link:
     def __init__(self, tap, client):
         self.tap = tap
         self.client = client
-        self.server = self.trap = self.role = self.head = None
+        self.server = self.trap = self.role = self.head = self.purpose = None
 
     def reset(self):
         """On the client's side only: the device learns of it once the link has nothing more to deliver."""
@@ -48,7 +48,7 @@ class Link:
     def carry_requests(self):
         with contextlib.suppress(OSError, EOFError):
             hello = self._read(HELLO)
-            self.head, role = struct.unpack_from("<76xHB", hello)
+            self.head, role, self.purpose = struct.unpack_from("<76xHBxB", hello)
             self.role = ROLES[role]
             with socket.create_connection(self.tap.target) as self.server:
                 self.server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

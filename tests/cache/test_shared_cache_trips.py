@@ -1,0 +1,67 @@
+"""What a shared get sends, counted on the wire."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import wiretap
+from harness import wait_until
+from values import value_of
+
+LETTERS, LOAD, LETTER = 4, 1, 16  # a purpose and two ops, as in docs/formats/wire.md
+KEYS = [f"key-{number}" for number in range(256)]
+
+
+@pytest.fixture
+def tapped(configure, monkeypatch):
+    """A cluster, its taps, and the device, head and op of each load and letter of the shared cache."""
+    cluster = configure(hosts=2, devices=3, transport="tcp")
+    for head in range(2):
+        cluster.set_config("host", head, share_cache=True)
+    taps, sent, forward = [wiretap.Wiretap(cluster, device) for device in range(3)], [], wiretap.Link._forward
+
+    def count(link, frame):
+        if link.purpose == LETTERS and frame[4] in (LOAD, LETTER):
+            sent.append((taps.index(link.tap), link.head, frame[4]))
+        forward(link, frame)
+
+    monkeypatch.setattr(wiretap.Link, "_forward", count)
+    cluster.start().tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    yield cluster, taps, sent
+    for tap in taps:
+        tap.close()
+
+
+def test_a_miss_of_256_keys_is_one_round_trip_to_each_device(tapped, open_cache):
+    cluster, taps, sent = tapped
+    asker = open_cache(cluster, 1, shared=True, timeout=600)
+    sent.clear()
+
+    def hints_loaded():
+        return sum(line.get("area") == "cache-hints" for line in cluster.log("--head", 1))
+
+    with ThreadPoolExecutor(1) as thread:
+        with (
+            taps[0].condition("no replies", "worker"),
+            taps[1].condition("no replies", "worker"),
+            taps[2].condition("no replies", "worker"),
+        ):
+            sizes = thread.submit(asker.get_many_into, KEYS, [bytearray(1) for _ in KEYS])
+            wait_until(lambda: hints_loaded() == len(KEYS))
+            before_any_reply = sorted(sent)
+        assert sizes.result() == [None] * len(KEYS)
+    assert sorted(sent) == before_any_reply
+    assert {device for device, _, _ in sent} == {0, 1, 2} and len(sent) <= 3 + 2  # hints, and epochs
+
+
+def test_a_remote_hit_adds_one_letter_each_way(tapped, open_cache):
+    cluster, _, sent = tapped
+    holder, asker = (open_cache(cluster, head, shared=True, timeout=600) for head in range(2))
+    values = {key: value_of(key, 1000) for key in KEYS}
+    assert all(holder.set_many(values))
+    buffers = [bytearray(1000) for _ in KEYS]
+    sent.clear()
+    assert all(asker.get_many_into(KEYS, buffers)) and buffers == [*values.values()]
+    asked = [op for _, head, op in sent if head == 1]
+    assert len(asked) <= 3 + 2 + 1 and asked == [LOAD] * (len(asked) - 1) + [LETTER]
+    assert [op for _, head, op in sent if head == 0].count(LETTER) == 1
