@@ -210,6 +210,17 @@ def test_a_restored_device_does_not_undo_a_clear(configure, open_cache):
     assert (holder.get("key"), open_cache(cluster, 1, shared=True).get("key")) == (None, None)
 
 
+def test_a_restore_of_the_only_device_does_not_undo_a_clear(configure, open_cache):
+    cluster = start_members(configure, hosts=2, size="32MiB")
+    holder, clearer = (open_cache(cluster, head, shared=True) for head in range(2))
+    assert holder.set("key", b"value")
+    with keeper_paused(holder), lost_past(cluster):  # or its probes would show the restore
+        assert clearer.clear()
+    cluster.wait_attached()
+    wait_until(lambda: clearer.set("after", b"value") and holder.get("after") == b"value")
+    assert (holder.get("key"), clearer.get("key")) == (None, None)
+
+
 def test_an_idle_namespace_outlives_the_device_that_it_began_on(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     holder = open_cache(cluster, shared=True)

@@ -1,5 +1,9 @@
 #include "device/memory/cache_area.h"
 
+#include <sodium.h>
+
+#include "core/protocol/clear_epochs.h"
+
 namespace tenure::device {
 namespace {
 
@@ -68,6 +72,20 @@ KeeperRoll CacheArea::roll() {
   return roll;
 }
 
+void CacheArea::note_restore(Head witness, DeviceTime now) {
+  if (!members_.has({.head = witness, .role = Role::kWorker})) return;
+  std::call_once(restored_, [&] {
+    const Region<ClearEpoch>& epochs = memory_.layout().clear_epochs;
+    const uint64_t draw = randombytes_random();
+    for (uint64_t at = 0; at < epochs.count; ++at) {
+      uint64_t* const word = word_at(epochs.at(at));
+      if (word == nullptr || get(*word) == 0) continue;
+      const SpinGuard guard(lock_of(epochs.at(at)));
+      put(*word, raw(epoch_after(ClearEpoch{get(*word)}, now, draw)));
+    }
+  });
+}
+
 bool CacheArea::allows(const Caller& caller, const Cas& cas) const {
   if (memory_.layout().clear_epochs.contains(cas.address)) return cas.desired >= cas.expect;
   return cas.desired == 0 || CacheHint(cas.desired).head() == caller.head;
@@ -82,7 +100,7 @@ void CacheArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& m
   if (verdict != Status::kOk) return note(verdict, 0);
   uint64_t* const word = word_at(cas.address);
   if (word == nullptr) return note(Status::kNoMemory, 0);
-  const SpinGuard guard(locks_[raw(cas.address) / sizeof(HintBucket) % locks_.size()]);
+  const SpinGuard guard(lock_of(cas.address));
   const uint64_t seen = get(*word);
   note(seen == cas.expect ? Status::kOk : Status::kMismatch, seen);
   if (seen == cas.expect) put(*word, cas.desired);

@@ -2,6 +2,8 @@
 // touches it.
 #pragma once
 
+#include <mutex>
+
 #include "core/base/mutex.h"
 #include "device/memory/gate.h"
 #include "device/memory/members.h"
@@ -18,11 +20,14 @@ class CacheArea {
   void swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses);
   // Its host is on the roll while that worker lives, and then while it may have left its blocks to the next.
   void enrol(const Caller& keeper);
+  // That host has shown that the memory was restored. It may have lost a clear, so every epoch is raised.
+  void note_restore(Head witness, DeviceTime now);
 
  private:
   uint64_t* word_at(Address address);  // null if it has no memory and can get none, and so is 0
   bool allows(const Caller& caller, const Cas& cas) const;
   KeeperRoll roll();
+  SpinLock& lock_of(Address address) { return locks_[raw(address) / sizeof(HintBucket) % locks_.size()]; }
 
   const Memory& memory_;
   Staging& staging_;
@@ -31,6 +36,7 @@ class CacheArea {
   const Mapping words_;
   const SparseArray<bool> backed_;   // by page, as far as this process knows
   std::array<SpinLock, 256> locks_;  // so that a CAS's record can come before its effect
+  std::once_flag restored_;          // since a restore takes a start
   Mutex enrolling_;                  // for every head's keeper
 };
 

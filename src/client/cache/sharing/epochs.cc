@@ -1,5 +1,7 @@
 #include "client/cache/sharing/epochs.h"
 
+#include "core/protocol/clear_epochs.h"
+
 namespace tenure::cache {
 namespace {
 
@@ -67,11 +69,7 @@ ClearEpoch Epochs::highest() const {
   return most;
 }
 
-// Counting would not do: a device that is gone or silent may have had the next number.
-ClearEpoch Epochs::unused() const {
-  const ClearEpoch now{static_cast<uint64_t>(latest_.time_since_epoch().count())};
-  return std::max(highest(), now) + (1 + lines_.loop().random() % UINT32_MAX);
-}
+ClearEpoch Epochs::unused() const { return epoch_after(highest(), latest_, lines_.loop().random()); }
 
 bool Epochs::all_have(ClearEpoch epoch) const {
   return std::ranges::all_of(seen_, [epoch](const auto& seen) { return seen.second >= epoch; });

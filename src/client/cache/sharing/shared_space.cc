@@ -7,6 +7,7 @@
 #include "client/cache/sharing/erasure.h"
 #include "client/cache/sharing/inquiry.h"
 #include "client/cache/writing.h"
+#include "client/library/grant_reader.h"
 
 namespace tenure::cache {
 namespace {
@@ -232,8 +233,15 @@ bool SharedSpace::clear(HostAccess& host) {
   std::optional<ClearEpoch> raised;
   with_lines(
       host, [&](Lines& lines) { raised = Epochs(lines, id_).raise(); }, true);
-  if (raised) last_epoch_ = *raised;
-  return raised.has_value();
+  if (!raised) return false;
+  last_epoch_ = *raised;
+  // Only the worker's own links are counted, so only their answers show a restore that undoes this.
+  bool is_witnessed = false;
+  poll_until(options_.timeout, 1ms, [&, since = Instant::clock::now()] {
+    is_witnessed = library::GrantReader::survey(*host.view().worker, since).all_read;
+    return is_witnessed || host.interrupted()();
+  });
+  return is_witnessed;
 }
 
 }  // namespace tenure::cache
