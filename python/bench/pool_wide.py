@@ -128,8 +128,9 @@ def read_prefix(directory: str, head: int, start: float, rest: float, shared: bo
 
 def crowd(directory: str, options: argparse.Namespace) -> None:
     """All other hosts read a prefix at the same moments, while its holder gets pages of its own. They have
-    half of the cores. To tell a busy holder from busy devices, they also read private copies.
+    half of the cores, and the holder two. To tell it from busy devices, they also read private copies.
     """
+    os.sched_setaffinity(0, CORES[:2])
     holder, own = Cache(directory, 0, shared=True), Prompt("own", 1, PAGE)
     for prompt in own, Prompt("prefix", 8, PAGE):
         prompt.store(holder)
@@ -224,7 +225,7 @@ def main() -> None:
     options = parser.parse_args()
     shape = [f"--{name}={getattr(options, name)}" for name in ("hosts", "devices", "transport")]
     if options.measure == "crowd":
-        os.sched_setaffinity(0, CORES[: len(CORES) // 2])
+        os.sched_setaffinity(0, CORES[2 : len(CORES) // 2] or CORES)
     with cluster_of(*shape, "--size=16GiB", "--overcommit", "--share-cache") as directory:
         measures[options.measure](directory, options)
 
