@@ -35,6 +35,4 @@ Heirs pull, a batch of up to 64 MiB each, with ordinary gets. A value keeps its 
 - The next keeper wrote each permit anew, lost the first numbers, and found the index damaged.
 - Each value was offered three times at most. Hosts that were drained already took the empty values, so they stayed heirs, and used up the others' offers. Now only heirs are struck out, for taking no bytes.
 
-## Not built
-
-Keeping each prompt on one device. Drains no longer need it, but a device that is lost still breaks most prompts.
+Drains do not need each prompt to lie on one device. [A lost device does](prompts-on-one-device.md).

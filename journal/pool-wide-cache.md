@@ -44,7 +44,42 @@ By `python/bench/pool_wide.py`, from Python over TCP with two devices, on eight 
 | The same, and the asker polls for 200 µs; one run | 106% | 69% | 61% |
 
 Polling also cut a remote get of 64 B from 149 to 81 µs, and a shared set from 82 to 59.
-**The target of 85% for long prompts is missed.** Letters stay at 2 GB/s: one thread receives, copies and digests them, from one connection to each device.
+Letters stayed at 2 GB/s: one thread received, copied and digested them, from one connection to each device.
+
+## Long gets
+
+A get of 8 MiB or more is now shared among up to four threads, each with its own connections and asks. They use the last three of a process's eight boxes, if those are free.
+These are shares of a private get's speed, over TCP on 16 cores of a busy machine. Each row has three runs, in turn with another row's. A private get reached 3 to 9 GB/s.
+
+| | 1 x 643 KiB | 32 x 643 KiB | 256 x 643 KiB | 16 x 32 MiB |
+|---|---|---|---|---|
+| One thread | 58 to 71% | 64 to 68% | 36 to 47% | 45 to 60% |
+| **Four threads** | 70 to 81% | 55 to 80% | 76 to 95% | 96 to 130% |
+| Those, and letters of over 96 KiB on the device's lanes for transfers | 46 to 54% | 63 to 82% | 72 to 98% | 110 to 115% |
+| Only letters of over 1 MiB there | 52 to 56% | 63 to 71% | 59 to 106% | 99 to 155% |
+| That, and two pieces in each turn | 55 to 82% | 56 to 81% | 76 to 79%, and one disturbed run | 92 to 108% |
+| One piece, and the note first, from the old lane | 56 to 75% | 65 to 81% | 90 to 104% | 89 to 121% |
+
+The first column runs the same code in the first two rows, so it shows the noise.
+**The target of 85% is met for 512 MiB, in two runs of three for 160 MiB, and missed for 20 MiB.** What is left is two round trips, starting three threads, and one more copy at each end. One value is never split.
+
+## A crowd that reads flat out
+
+63 hosts read one prefix of 5 MiB, on eight cores, while its holder gets a page of its own. Letters run on the lanes for small requests, and each asker has a share of a lane. [A patch](pool-wide-cache/transfer-lanes.patch) moves
+long letters to the lanes for transfers, and counts all that one host lends as one host there.
+
+| Cores of the devices and the holder | Device | Gets that missed, of 4,300 to 9,800 | The holder's p99 alone, and meanwhile, in ms |
+|---|---|---|---|
+| Eight for both | As it is | 0 | 0.27, 2.1 |
+| | Lanes for transfers | 0 | 0.44, 1.1 |
+| | Those, and one share | 0 | 0.43, 0.85 |
+| Six and two | As it is; five runs | 0 | 0.59, 4.0; 0.48, 3.7; 2.2, 3.2; 0.68, 0.64; 0.52, 0.90 |
+| | Lanes for transfers | 73 | 0.47, 3.5 |
+| | Those, and one share; two runs | 14, 24 | 0.83, 2.4; 1.8, 3.5 |
+| | The whole patch, with the note first; three runs | 4, 20, 17 | 0.34, 1.8; 0.52, 0.57; 2.2, 0.85 |
+
+**The patch lost, since gets missed.** The likely cause is that a connection's look-ups follow it to a lane whose thread gives way to others, and they wait only a tenth of the timeout. That was not traced.
+The machine's other load moved the p99 alone eightfold, so these runs neither meet the target of twice nor refute it. The median rose by at most 45%.
 
 ## Wrong guesses
 
