@@ -55,5 +55,32 @@ TEST(Pipe, WhatHasToWaitKeepsItsOrderAndOutlivesTheCallersBuffer) {
   EXPECT_EQ(ends.carry(bytes.size()), bytes);
 }
 
+TEST(Pipe, ThePeerOpensStagedRecordsAsTheyAreSealedButTheLastWaitsToBeSent) {
+  const std::array sockets = socket_pair();
+  const Key there{1};
+  const Key back{2};
+  Pipe near(Fd{sockets[0]}, Cipher(there, back), std::nullopt);
+  Pipe far(Fd{sockets[1]}, Cipher(back, there), std::nullopt);
+  const auto receive_all = [&far] {
+    for (uint64_t before = UINT64_MAX; std::exchange(before, far.progress()) != far.progress();) {
+      far.notice(EPOLLIN);
+      far.receive(0);
+    }
+    return far.input().size();
+  };
+  for (const size_t size : {104 << 10, 100'001, 256 << 10}) {  // the socket has no room for the last
+    const Bytes bytes = counting(size);
+    ASSERT_TRUE(near.can_stage(size));
+    near.stage(bytes);
+    EXPECT_GT(receive_all(), 0);
+    EXPECT_EQ(near.send(0), 0);
+    EXPECT_LT(receive_all(), size);
+    EXPECT_EQ(near.send(size), size);
+    while (receive_all() < size) near.send(0);
+    EXPECT_EQ(copy_of(far.input().view()), bytes);
+    far.input().consume(size);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::net
