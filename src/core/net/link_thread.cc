@@ -10,8 +10,9 @@
 namespace tenure::net {
 namespace {
 
-// About what the peer takes for a piece, and what a sleep and a wake-up cost together.
-constexpr Duration kSpin = 60us;
+// It outlasts the peer's work on a piece, and the gap between one transfer and the next. A stripe that has to
+// be woken holds up the whole transfer. See journal/near-the-limit.md.
+constexpr Duration kSpin = 250us;
 constexpr int kTrimAfterMs = 1000;
 constexpr Duration kNoteInterval = 5ms;
 
