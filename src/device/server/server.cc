@@ -35,7 +35,9 @@ LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   }
   const unsigned left = 1 + device::kMaxLanes - counts.total();
   counts.bulk = std::clamp(cores, 1U, std::min(8U, (left + 1) / 2));
-  counts.transfers = std::min(std::max(cores, 1U), left - counts.bulk);
+  // Twice its share, since its neighbours are seldom as busy at the same moment.
+  const unsigned may_use = std::min(2 * net::usable_cores() / devices, net::usable_cores());
+  counts.transfers = std::min(std::max(may_use, 1U), left - counts.bulk);
   return counts;
 }
 
