@@ -5,14 +5,14 @@
 
 #include <csignal>
 
+#include "core/net/poll_time.h"
 #include "core/net/spinner.h"
 
 namespace tenure::net {
 namespace {
 
-// It outlasts the peer's work on a piece, and the gap between one transfer and the next. A stripe that has to
-// be woken holds up the whole transfer. See journal/near-the-limit.md.
-constexpr Duration kSpin = 250us;
+// About what the peer takes for a piece, and what a sleep and a wake-up cost together.
+constexpr Duration kSpin = 60us;
 constexpr int kTrimAfterMs = 1000;
 constexpr Duration kNoteInterval = 5ms;
 
@@ -76,17 +76,20 @@ bool LinkThread::collect(std::vector<Answer>& answers) {
 
 void LinkThread::run() {
   Spinner spinner;
-  Instant poll_until;
+  PollTime poll_time(kSpin);
+  Instant moved_at;
   Instant noted_at = steady_now();
   Duration noted_cpu = cpu_time();
   while (!stopping_) {
+    const Duration waited = steady_now() - moved_at;
     const bool moved = look(0) && step();
     const Instant now = steady_now();
     if (moved) {
-      poll_until = now + kSpin;
+      poll_time.note_wait(waited);
+      moved_at = now;
       spinner.reset(now);
     }
-    const bool stays_awake = moved || (now < poll_until && spinner.allowed(now));
+    const bool stays_awake = moved || (now < moved_at + poll_time.get() && spinner.allowed(now));
     if (!stays_awake || now >= noted_at + kNoteInterval) {
       const Duration cpu = cpu_time();
       cores_.note(now - noted_at, cpu - std::exchange(noted_cpu, cpu));

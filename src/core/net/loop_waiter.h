@@ -4,13 +4,14 @@
 
 #include "core/base/mutex.h"
 #include "core/net/link.h"
+#include "core/net/poll_time.h"
 #include "core/net/spinner.h"
 
 namespace tenure::net {
 
 class LoopWaiter {
  public:
-  explicit LoopWaiter(Hub& hub) : hub_(hub) {}
+  explicit LoopWaiter(Hub& hub);
 
   // Returns when a ring or the poller has news, at `deadline`, or earlier. `lock` may be null.
   void wait(Instant deadline, Mutex* lock);
@@ -33,6 +34,8 @@ class LoopWaiter {
 
   Hub& hub_;
   Spinner spinner_;
+  PollTime spin_for_large_;
+  Duration waited_for_large_{};  // since bytes last moved
   std::vector<Ring::Probe> probes_;
   std::optional<Instant> until_;
   bool napping_ = false;
