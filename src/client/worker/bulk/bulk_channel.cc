@@ -12,7 +12,8 @@ constexpr uint64_t kLeastLent = 16 << 10;
 // What a link has yet to send holds up the small requests behind it.
 constexpr uint64_t kMostBacklog = 4 * kPieceBytes;
 // Less is over before another thread has woken.
-constexpr uint64_t kLeastStriped = 1 << 20;
+constexpr uint64_t kLeastStripedOnRings = 1 << 20;
+constexpr uint64_t kLeastStripedOnSockets = 512 << 10;
 // Less gains too little from being booked to be worth a request.
 constexpr uint64_t kLeastBooked = 1 << 20;
 
@@ -26,7 +27,10 @@ bool overlap(const Range& one, const Range& other) {
 
 BulkChannel::BulkChannel(Runtime& runtime, const Endpoint& endpoint, const Credential& credential,
                          Channel& claims)
-    : runtime_(runtime), claims_(claims), links_(runtime, endpoint, credential, [this] { serve(); }) {
+    : runtime_(runtime),
+      claims_(claims),
+      least_striped_(endpoint.ring_socket.empty() ? kLeastStripedOnSockets : kLeastStripedOnRings),
+      links_(runtime, endpoint, credential, [this] { serve(); }) {
   claims.pair_with(links_.trunk());
 }
 
@@ -143,8 +147,11 @@ std::optional<size_t> BulkChannel::stripe_for(const Queue& queue) const {
 }
 
 void BulkChannel::choose_width() {
-  const bool is_worth_it = long_.waiting + long_.under_way >= kLeastStriped;
-  width_ = 1 + (is_worth_it ? links_.want(runtime_.spare_cores()) : 0);
+  const uint64_t bytes = long_.waiting + long_.under_way;
+  const uint64_t beside_the_trunk = (bytes - 1) / kPieceBytes;
+  width_ =
+      1 + (bytes >= least_striped_ ? links_.want(std::min<uint64_t>(beside_the_trunk, runtime_.spare_cores()))
+                                   : 0);
 }
 
 void BulkChannel::join_line(Sender& sender) {

@@ -121,6 +121,7 @@ class BulkChannel final : private Runtime::Alarm {
 
   Runtime& runtime_;
   Channel& claims_;
+  const uint64_t least_striped_;
   Stripes links_;
   std::array<Load, 1 + kMaxStripes> loads_;
   size_t width_ = 1;  // the stripes that long senders may use now

@@ -346,6 +346,12 @@ TEST_F(Striped, AValueIsSharedOutAndComesBackWhole) {
   EXPECT_TRUE(read(12345, value.size()) == value);
 }
 
+TEST_F(Striped, OverSocketsThreePiecesTakeTheTrunkAndTwoMore) {
+  for (Path::Wire& wire : path.wires) wire.bytes = 0;
+  EXPECT_EQ(finish(access(0, Source(value).first(643 << 10))).outcome, "ok");
+  for (size_t stripe = 0; stripe <= 3; ++stripe) EXPECT_EQ(path.stripe(stripe)->bytes > 0, stripe < 3);
+}
+
 TEST_F(Striped, TheyGoUnusedWithNoCoreToSpareAndCloseWhenIdleAndOpenAgain) {
   path.cores = 0;
   const uint64_t before = path.stripe(1)->bytes;
