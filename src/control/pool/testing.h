@@ -44,7 +44,6 @@ class TestPool : public Runtime {
     return task.result();
   }
   void pass(Duration time) { run(idle(time)); }
-  size_t links() const { return links_.size(); }
   void reset_links() {
     while (!links_.empty()) links_.front()->reset();
   }

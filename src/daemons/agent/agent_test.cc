@@ -558,13 +558,6 @@ class RestingAgent : public testing::Test {
     for (device::Rig& rig : pool.rigs) rig.manager.send_store(Roll::at(rig.layout), bytes_of(roll));
     pool.pass(7s);
   }
-  Task<> tend_far_device() {
-    using control::ManagersBoard;
-    return every(pool, 500ms, [this] {
-      far.manager.send_store(ManagersBoard::at(far.layout, offsetof(ManagersBoard, tended)),
-                             bytes_of(device::kStart + pool.now().time_since_epoch()));
-    });
-  }
   int beats_in_10_seconds(size_t device) {
     int beats = 0;
     for (int step = 0; step < 100; ++step) {
@@ -601,7 +594,11 @@ TEST_F(RestingAgent, BeatsForAsLongAsItsHostHoldsABlock) {
 }
 
 TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
-  Task<> tending = tend_far_device();
+  using control::ManagersBoard;
+  Task<> tending = every(pool, 500ms, [this] {
+    far.manager.send_store(ManagersBoard::at(far.layout, offsetof(ManagersBoard, tended)),
+                           bytes_of(device::kStart + pool.now().time_since_epoch()));
+  });
   let_managers_answer(2);
   ASSERT_EQ(far.claim(far.worker(1), 0), Status::kOk);
   ASSERT_EQ(far.manager.command(Op::kFence, Fence{Incarnation{1}, 0, Head{1}, FenceCause::kOperator}),
@@ -611,34 +608,6 @@ TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
   tending = {};
   pool.pass(6s);
   EXPECT_EQ(far.record(1).stale, 0);
-}
-
-TEST_F(RestingAgent, KeepsOnlyItsBeatsLinkUntilAWorkerJoins) {
-  const Task<> tending = tend_far_device();
-  const size_t all = pool.links();
-  let_managers_answer(2);
-  pool.pass(20s);
-  EXPECT_EQ(pool.links(), all - 2);
-  host.join(2);
-  EXPECT_TRUE(host.ticket(2, 1).credential);
-}
-
-// Workers wait for its testimony after a restart, which it gives on the link for commands.
-TEST_F(RestingAgent, OpensItsLinkForCommandsAgainAfterABreakOrOnWaking) {
-  const Task<> tending = tend_far_device();
-  let_managers_answer(2);
-  pool.pass(20s);
-  const size_t resting = pool.links();
-  const device::Client worker = far.connect(host.ticket(1, 1).credential.value().identity);
-  ASSERT_EQ(far.claim(worker, 0), Status::kOk);
-  pool.pass(3s);
-  EXPECT_EQ(pool.links(), resting + 2);
-  far.release(worker, 0);
-  pool.pass(20s);
-  ASSERT_EQ(pool.links(), resting);
-  pool.reset_links();
-  pool.pass(100ms);
-  EXPECT_EQ(pool.links(), 2 * pool.rigs.size());
 }
 
 TEST_F(RestingAgent, SavesAJoinOnceForAllDevices) {

@@ -10,7 +10,6 @@ constexpr Duration kGraceLook = 1s;
 constexpr Duration kHeaderLook = 4s;
 constexpr Duration kRestAfter = 2s;
 constexpr Duration kTendedLasts = 1s;
-constexpr Duration kIdleLink = 10s;  // with two rests, it ends before TCP's first keepalive
 
 bool ends_incarnation(Status status) {
   return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey ||
@@ -92,18 +91,6 @@ void IncarnationKeeper::look_for_rest() {
   });
 }
 
-// Keepalives cost an idle link a third of the packets of resting beats. The beats' link must be open, since
-// its break then tells of a restart.
-void IncarnationKeeper::close_idle_links() {
-  const Instant now = context_.runtime.now();
-  const uint64_t requests = commands_.requests_sent() + bulk_.requests_sent();
-  const bool used = std::exchange(other_requests_, requests) != requests;
-  if (used || commands_.awaits_replies() || bulk_.awaits_replies()) others_used_at_ = now;
-  if (rest_ == 0s || now - others_used_at_ < kIdleLink || !beats_.is_open()) return;
-  if (commands_.is_open()) slots_.hang_up();
-  if (bulk_.is_open()) bulk_.hang_up();
-}
-
 Task<Reply> IncarnationKeeper::beat() {
   for (;;) {
     const Instant next = context_.runtime.now() + context_.until_tick(std::max(kBeatInterval, rest_));
@@ -126,7 +113,7 @@ Task<Reply> IncarnationKeeper::beat() {
     }
     if (ends_incarnation(reply.status)) co_return reply;
     if (reply.ok()) heard_ = context_.runtime.now();
-    reply.ok() ? close_idle_links() : beat_patiently();
+    if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
     // A device that has just started waits for a mark, and the channel paces its dialling.
     if (reply.status == Status::kBroken) continue;

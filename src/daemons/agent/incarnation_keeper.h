@@ -35,7 +35,6 @@ class IncarnationKeeper {
   uint64_t next_beat() { return beat_value(++beat_, rest_); }
   void look_for_rest();
   void set_rest(Duration rest, bool is_tended);
-  void close_idle_links();
   void yield();
   void beat_patiently();
   Task<> beat_meanwhile();
@@ -53,8 +52,6 @@ class IncarnationKeeper {
   Duration rest_{};
   Instant needed_at_ = heard_;  // when it last had a reason not to rest
   bool managers_allow_rest_ = false;
-  uint64_t other_requests_ = 0;  // than those of `beats_`
-  Instant others_used_at_ = heard_;
   std::optional<BlockCount> unbacked_;
   std::optional<Reply> last_word_;
   Signal rung_;    // a fence rings too, and the next beat finds it

@@ -27,20 +27,7 @@ Slots::Slots(AgentContext& context, const Layout& layout, Channel& commands, Cha
       sweep_due_(context.runtime),
       reconciler_(reconcile_for_ever().in_background()),
       sweeper_(sweep_for_ever().in_background()) {
-  commands_.on_break([this] {
-    if (!hangs_up_) due_.notify();
-  });
-}
-
-// Once it no longer rests, only a break of its own link tells it of a restart.
-void Slots::set_resting(bool resting) {
-  if (std::exchange(resting_, resting) && !resting) due_.notify();
-}
-
-void Slots::hang_up() {
-  hangs_up_ = true;
-  commands_.hang_up();
-  hangs_up_ = false;
+  commands_.on_break([this] { due_.notify(); });
 }
 
 std::optional<Epoch> Slots::epoch_of(Slot slot, Use use) const {

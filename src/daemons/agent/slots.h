@@ -16,9 +16,7 @@ class Slots {
   // Notes there which worker each slot's next epoch is for. The slots are opened only once that is saved, so
   // that the agent can tell after a restart.
   std::vector<Slot> seat_newcomers(State& next) const;
-  void set_resting(bool resting);
-  // Closes its link until the next step, which it does not take for a break. REQUIRES: it rests.
-  void hang_up();
+  void set_resting(bool resting) { resting_ = resting; }
   void members_changed() {
     testified_on_ = 0;  // a worker may have woken, read its last answer and ended
     due_.notify();
@@ -49,7 +47,6 @@ class Slots {
   uint64_t testified_on_ = 0;        // the link of `commands_`
   Status obstacle_ = Status::kOk;
   bool resting_ = false;
-  bool hangs_up_ = false;
   bool has_read_ = false;
   Signal due_;
   Signal sweep_due_;
