@@ -81,10 +81,10 @@ double Bookings::backlog(const Host& own, Slot slot, const Booking& booking, Dev
     if (&host != &own)
       others += std::min(all, std::max(siblings + asked, std::min(sooner, kMostPerHost * room)));
   }
-  // What the asker's line has already goes first, and at the pace of its share.
+  // What the asker's line has already goes first. Its worker allows for that, but not for sharing the device.
   const auto line = own.lines.find(slot);
-  const double own_wait =
-      line == own.lines.end() ? 0 : line->second.owed * sharers * static_cast<double>(own.lines.size());
+  const double slowed_by = sharers * static_cast<double>(own.lines.size()) - 1;
+  const double own_wait = line == own.lines.end() ? 0 : line->second.owed * slowed_by;
   return std::max(siblings + others, own_wait) / room;
 }
 

@@ -68,7 +68,8 @@ class Path : public control::TestPool {
 
   unsigned cores = 0;
   Duration per_kib{};
-  std::optional<size_t> held;  // that stripe's requests stay in the network
+  bool claims_overtake = false;  // as they do when the device is the limit, and not the network
+  std::optional<size_t> held;    // that stripe's requests stay in the network
   std::deque<Wire> wires;
   size_t replaced = 0;
 
@@ -90,8 +91,7 @@ class Path : public control::TestPool {
       wire_.bytes += size;
       path_.free_at_ =
           std::max(path_.free_at_, path_.now()) + path_.per_kib * static_cast<int64_t>(size >> 10);
-      // A device serves an idle link's small request ahead of others' data.
-      const Instant served = op == Op::kBook && wire_.requests.size() == 1 ? path_.now() : path_.free_at_;
+      const Instant served = path_.claims_overtake && !wire_.is_bulk ? path_.now() : path_.free_at_;
       path_.timers_.push_back(path_.at(served + path_.round_trip, [&path = path_, &wire = wire_] {
         ++wire.arrived;
         path.deliver(wire);
@@ -211,6 +211,7 @@ TEST_F(Overload, ManyWorkersWithOneValueEachAreRefusedTogetherWithinARoundTrip) 
     WorkerCore core;
     Handle claim;
   };
+  path.claims_overtake = true;
   std::deque<Other> others;
   for (uint16_t head = 1; head <= 64; ++head) {
     Grant own{.devices = grant.devices};
