@@ -75,9 +75,9 @@ void BulkChannel::report_miss(const Sender& sender) {
 void BulkChannel::send_booking(Booking::Kind kind, uint64_t bytes, Duration timeout,
                                std::weak_ptr<Sender> asker) {
   const Booking booking{bytes, std::clamp<Duration>(timeout, 0s, Booking::kLongestTimeout), kind};
-  // On the trunk an answer would come behind the pieces that are under way.
+  // On the trunk it would wait behind the pieces that are under way.
   const bool overtakes =
-      kind == Booking::Kind::kAsk && claims_.is_open() && claims_.features().has(Feature::kBookings);
+      kind != Booking::Kind::kTell && claims_.is_open() && claims_.features().has(Feature::kBookings);
   (overtakes ? claims_ : links_.trunk())
       .send(Op::kBook, bytes_of(booking), {}, [this, asker = std::move(asker)](const ReplyView& reply) {
         const Crowding crowding = reply.payload.empty() ? Crowding::kSome : read_as<Crowding>(reply.payload);
