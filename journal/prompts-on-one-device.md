@@ -39,4 +39,4 @@ One prompt is now read from one device. A long get from another host then had a 
 
 ## Not done
 
-A host's drain passes values on one by one, so an heir spreads them over its devices. Ranks on different hosts choose their homes apart.
+A host's drain can divide a prompt among several heirs, though each keeps what it takes on one device. Ranks on different hosts choose their homes apart.

@@ -34,10 +34,11 @@ def test_the_loss_of_a_device_spoils_only_whole_prompts(configure, open_cache, s
     assert [len({*cache.exists_many(keys)}) for keys in prompts.values()] == [1] * len(prompts)
 
 
-def test_a_drain_moves_the_blocks_of_one_device_to_one_other(configure, open_cache):
-    cluster = start_members(configure, hosts=1, devices=3)
-    cache = open_cache(cluster)
+@pytest.mark.parametrize("drained", ["device", "host"])
+def test_a_drain_moves_values_to_one_device(configure, open_cache, drained):
+    cluster = start_members(configure, hosts=2, devices=3)
+    cache, _heir = (open_cache(cluster, head, shared=True) for head in range(2))
     assert all(cache.set(str(number), PAGE) for number in range(60))
-    cluster.tenure("device", "drain", 0)
+    cluster.tenure(drained, "drain", 0)
     stores = [line for line in cluster.log() if (line["op"], line.get("area")) == ("store", "data")]
     assert len({line["device"] for line in stores if line["worker"] == "cache-keeper"}) == 1

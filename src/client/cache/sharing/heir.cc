@@ -94,12 +94,14 @@ std::vector<Decline> Heir::take(Lines& lines, const Offer& offer, const Interrup
 // The keeper abandons a reservation that is left unfinished.
 Heir::Stored Heir::store(KeeperLink& keeper, const Heirloom& value, const Sought& got, Instant offered_at,
                          const Interrupted& interrupted) {
-  const KeeperRequest request{.verb = Verb::kReserve,
+  const KeeperRequest request{.verb = Verb::kReserveTogether,
                               .index = index_.header().id,
                               .space = value.space,
                               .patience = kRoomComesWithin};
-  const EntryRef reserved =
-      keeper.ask<EntryRef>(request, bytes_of(Wanted{value.hash, value.size}), kTimeout, interrupted)[0];
+  // It cannot tell prompts apart, so it keeps a namespace's values together.
+  Bytes items = copy_of(bytes_of(Grouping{.group = raw(value.space)}));
+  append(items, bytes_of(Wanted{value.hash, value.size}));
+  const EntryRef reserved = keeper.ask<EntryRef>(request, items, kTimeout, interrupted)[0];
   const std::optional<Location> location = reserved ? index_.locate(reserved) : std::nullopt;
   if (!location) return Stored::kNoRoom;
   const ByteView bytes = got.parts[0];
