@@ -24,4 +24,7 @@ While it bequeaths, and for 2 s more, it erases but promises nothing, since an h
 
 **A wrong guess:** the first test wiped every device. That clears the namespace, so `False` was right there.
 
-**Still so, by reasoning:** an empty value lies in no block, so it outlives its host's fence, and the roll lacks that host until its keeper has listened again. A host that is taken off the list of members and put back has missed the deletes in between.
+A tester then found two holes. A drained host's keeper was killed, and so left the roll, while its heir had a batch in hand: 156 of 200 deleted values came back. An heir now promises nothing until it has stored its batch.
+And an empty value lies in no block, so it outlived a ban, in which its host is off the roll. A keeper now drops those when it learns of a fence.
+
+**Still so, by reasoning:** a keeper that is paused learns of no fence, and its host's users can hit the empty values meanwhile. A host that is taken off the list of members and put back has missed the deletes in between.

@@ -106,6 +106,15 @@ def test_an_asker_that_stops_costs_its_holder_no_set(holder, held, fate):
     assert holder.set("next", value_of(2, SIZE))
 
 
+def test_an_empty_value_does_not_outlive_a_ban(members, holder, asker):
+    assert holder.set("key", b"")
+    members.tenure("ban", 0)
+    wait_until(lambda: asker.delete("key") is False)
+    members.tenure("unban", 0)
+    shares_again(holder, asker)
+    assert (holder.get("key"), asker.get("key")) == (None, None)
+
+
 def test_a_paused_holder_misses_and_is_shunned_for_a_while(members, holder, asker, open_cache):
     assert holder.set("doomed", b"value")
     assert holder.set("key", b"value") and open_cache(members, 2, shared=True).set("other", b"value")

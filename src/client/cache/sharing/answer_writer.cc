@@ -11,11 +11,12 @@ class AnswerWriter {
       : index_(index), loans_(loans), place_of_(place_of), via_(via), ask_(ask) {}
 
   DraftAnswer write(std::span<const AskedKey> keys) {
+    const bool inherited = index_.header().inherits != 0;
     for (uint32_t at = 0; at < keys.size(); ++at) {
       AnswerPart part{.key = at, .finding = Finding::kEnclosed};
       std::optional<Finding> finding;
       for (int attempts = 0; attempts < kAttempts && !finding; ++attempts) finding = answer(keys[at], part);
-      if (ask_.errand == Errand::kErase && index_.header().bequeaths != 0) finding.reset();
+      if (ask_.errand == Errand::kErase && (inherited || index_.header().bequeaths != 0)) finding.reset();
       part.finding = finding.value_or(Finding::kOutOfReach);
       if (part.length == 0) letter_through(via_).parts.push_back(part);
     }

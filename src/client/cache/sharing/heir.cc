@@ -27,14 +27,18 @@ void Heir::offer(const Delivery& letter, ByteView heirlooms) {
   const std::lock_guard lock(mutex_);
   std::erase_if(offers_, [&](const Offer& offer) { return offer.letter.from.head == letter.from.head; });
   offers_.push_back({letter, std::move(values)});
+  index_.header().inherits = 1;
   offered_.notify_one();
 }
 
 void Heir::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "heir");
   const Interrupted interrupted = [stop] { return stop.stop_requested(); };
-  for (std::unique_lock lock(mutex_);
-       offered_.wait(lock, stop, [this] { return !offers_.empty(); }) && !interrupted(); lock.lock()) {
+  const auto has_work = [this] {
+    index_.header().inherits = offers_.empty() ? 0 : 1;
+    return !offers_.empty();
+  };
+  for (std::unique_lock lock(mutex_); offered_.wait(lock, stop, has_work) && !interrupted(); lock.lock()) {
     const Offer offer = std::move(offers_.front());
     offers_.pop_front();
     lock.unlock();

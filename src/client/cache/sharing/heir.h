@@ -13,7 +13,9 @@ namespace tenure::cache {
 class Heir {
  public:
   Heir(std::filesystem::path agent_socket, Worker& worker, const Index& index)
-      : agent_socket_(std::move(agent_socket)), worker_(worker), index_(index) {}
+      : agent_socket_(std::move(agent_socket)), worker_(worker), index_(index) {
+    index.header().inherits = 0;
+  }
 
   // An offer that makes no sense, or that it has no thread for, goes unanswered.
   void offer(const Delivery& letter, ByteView heirlooms);

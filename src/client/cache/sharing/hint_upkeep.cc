@@ -60,7 +60,8 @@ void HintUpkeep::refresh_some() {
   lines_.wait();
   std::vector<size_t> own;
   for (size_t at = 0; at < hashes.size(); ++at) {
-    if (hints.holder(at).value_or(lines_.head()) == lines_.head() && has(hashes[at])) own.push_back(at);
+    const Head named = hints.holder(at).value_or(lines_.head());
+    if ((named == lines_.head() || superseded_.contains(named)) && has(hashes[at])) own.push_back(at);
   }
   doubted_ |= hints.publish(std::move(own));
   if (raw(next_) >= index_.entries_used()) refreshing_.reset();

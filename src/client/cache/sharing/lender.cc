@@ -47,7 +47,9 @@ class Desk : private Lines::Reader {
       }
       if (bequeathing) bequeathed_at_ = loop.now();
       index_.header().bequeaths = loop.now() < bequeathed_at_ + kBequestLingers ? 1 : 0;
-      if (bequeathing && !(bequest_ ? *bequest_ : bequest_.emplace(lines_, index_)).step()) {
+      // What it is still inheriting must be passed on too.
+      if (bequeathing && index_.header().inherits == 0 &&
+          !(bequest_ ? *bequest_ : bequest_.emplace(lines_, index_)).step()) {
         bequest_.reset();
         bequeathing = false;
       }
@@ -81,7 +83,8 @@ class Desk : private Lines::Reader {
     if (delivery.part != Delivery::Part::kNote || bytes.size() < sizeof(Ask)) return;
     const Errand errand = read_as<Ask>(bytes).errand;
     if (errand == Errand::kInherit) {
-      if (!bequest_) heir_.offer(delivery, bytes.subspan(sizeof(Ask)));
+      hints_.supersede(delivery.from.head);
+      if (index_.header().bequeaths == 0) heir_.offer(delivery, bytes.subspan(sizeof(Ask)));
     } else if (errand == Errand::kReceipt && bequest_) {
       bequest_->take_receipt(delivery, bytes.subspan(sizeof(Ask)));
     } else if (delivery.from.box != kKeepersBox) {
@@ -92,6 +95,14 @@ class Desk : private Lines::Reader {
   void on_fresh_start(size_t device) override {
     std::erase_if(sent_, [device](const auto& sent) { return sent.second.device == device; });
     hints_.doubt(device);
+  }
+
+  // An empty value lies in no block, so it would outlive the fence, and the erasures that the host misses.
+  void on_fence() override {
+    index_.for_each_entry([this](EntryId id, uint64_t word) {
+      const IndexEntry& entry = index_.entry(id);
+      if (state::is_visible(word) && is_shared(entry.space) && entry.size == 0) index_.withdraw({id, word});
+    });
   }
 
   void answer(size_t via, const Delivery& ask, ByteView note) {

@@ -29,6 +29,10 @@ class Lines::Line : private Link::Observer {
     const bool is_same = credential_ && next && credential_->identity.same_tenancy(next->identity);
     if (!is_same || endpoint_ != ticket.endpoint) hang_up(0s);
     if (!is_same && all_.reader_ != nullptr) all_.reader_->on_fresh_start(device_);
+    const bool has_rejoined =
+        !is_same && credential_ && next && credential_->identity.device == next->identity.device;
+    if ((has_rejoined || ticket.obstacle == Status::kBanned) && all_.reader_ != nullptr)
+      all_.reader_->on_fence();
     credential_ = next;
     endpoint_ = ticket.endpoint;
     layout_ = Layout(ticket.blocks);
@@ -133,6 +137,7 @@ class Lines::Line : private Link::Observer {
 
   void on_close(Status status, FenceCause /*cause*/) override {
     obstacle_ = status;
+    if (status == Status::kFenced && all_.reader_ != nullptr) all_.reader_->on_fence();
     const bool is_refused = status == Status::kDenied || status == Status::kBadRequest;
     hang_up(is_refused || status == Status::kFenced ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
   }

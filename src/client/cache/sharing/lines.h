@@ -31,6 +31,8 @@ class Lines {
     virtual void on_break(size_t /*device*/) {}
     // No more will be read of any letter that was sent from here.
     virtual void on_fresh_start(size_t /*device*/) {}
+    // Some device has ended the host's incarnation. It may be said more than once.
+    virtual void on_fence() {}
   };
   using Handler = std::function<void(const ReplyView&)>;
   struct Waits {

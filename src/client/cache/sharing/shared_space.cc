@@ -213,13 +213,14 @@ std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys)
   std::vector<std::optional<bool>> outcomes(keys.size());
   in_batches(host, keys, Hinted::kAll, [&](Batch& batch) {
     std::vector<bool> was_here(batch.count);
-    bool may_pass_on = false;
+    bool in_transit = false;
     const bool has_index = host.erase_in(options_, [&](const Index& index) {
+      in_transit = index.header().inherits != 0;
       for (size_t at = 0; at < batch.count; ++at) was_here[at] = index.erase({batch.hashes[at], id_});
-      may_pass_on = index.header().bequeaths != 0;
+      in_transit |= index.header().bequeaths != 0;
     });
     const std::vector<Finding> found = erase_elsewhere(batch.lines, batch.board, batch.hashes);
-    for (size_t at = 0; at < batch.count && has_index && !may_pass_on; ++at) {
+    for (size_t at = 0; at < batch.count && has_index && !in_transit; ++at) {
       if (found[at] != Finding::kOutOfReach)
         outcomes[batch.first + at] = was_here[at] || found[at] == Finding::kThere;
     }

@@ -60,6 +60,11 @@ TEST_F(Lending, AKeeperThatBequeathsErasesButPromisesNothing) {
   EXPECT_EQ(answer(Errand::kFind, shared_name("k")).letters.at(0).parts.at(0).finding, kAbsent);
 }
 
+TEST_F(Lending, AKeeperThatInheritsCallsNoValueAbsent) {
+  index->header().inherits = 1;
+  EXPECT_EQ(answer(Errand::kErase, shared_name("k")).letters.at(0).parts.at(0).finding, kOutOfReach);
+}
+
 // One key, with room for eight bytes, is asked of head 1.
 class Asking : public testing::Test {
  protected:
