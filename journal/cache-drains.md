@@ -35,6 +35,7 @@ Heirs pull, a batch of up to 64 MiB each, with ordinary gets. A value keeps its 
 - The next keeper wrote each permit anew, lost the first numbers, and found the index damaged.
 - Each value was offered three times at most. Hosts that were drained already took the empty values, so they stayed heirs, and used up the others' offers. Now only heirs are struck out, for taking no bytes.
 - A host that was drained while it inherited stored a batch after it had listed its own values, and then evicted that: 5 to 17% were lost. It now takes no more offers, and lists its values once the batch is stored.
+  That still lost a batch in one run of two: under its quota of 0, each value had evicted another. It now declines those too, and lost none in four runs.
 - An heir whose hints did not reach a restarting device left those that named the drained host, which were cleared later: 12% could not be found for an hour. It now replaces them.
 
 Drains do not need each prompt to lie on one device. [A lost device does](prompts-on-one-device.md).

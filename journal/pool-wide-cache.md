@@ -74,12 +74,13 @@ long letters to the lanes for transfers, and counts all that one host lends as o
 | | Lanes for transfers | 0 | 0.44, 1.1 |
 | | Those, and one share | 0 | 0.43, 0.85 |
 | Six and two | As it is; five runs | 0 | 0.59, 4.0; 0.48, 3.7; 2.2, 3.2; 0.68, 0.64; 0.52, 0.90 |
+| | As it is, while the machine was busiest; three runs | 47, 59, 0 | 3.6, 6.1; 4.0, 6.5; 0.86, 1.6 |
 | | Lanes for transfers | 73 | 0.47, 3.5 |
 | | Those, and one share; two runs | 14, 24 | 0.83, 2.4; 1.8, 3.5 |
 | | The whole patch, with the note first; three runs | 4, 20, 17 | 0.34, 1.8; 0.52, 0.57; 2.2, 0.85 |
 
-**The patch lost, since gets missed.** The likely cause is that a connection's look-ups follow it to a lane whose thread gives way to others, and they wait only a tenth of the timeout. That was not traced.
-The machine's other load moved the p99 alone eightfold, so these runs neither meet the target of twice nor refute it. The median rose by at most 45%.
+**The patch lost, since gets missed in every run on six cores, and in none of the runs between them.** Later, gets missed without it too, when the p99 alone was 4 ms. The likely cause is that a connection's look-ups follow it to a lane whose thread gives way to others, and they wait only a tenth of the timeout. That was not traced.
+The machine's other load moved the p99 alone fifteenfold, so these runs neither meet the target of twice nor refute it. The median rose by at most 45%.
 
 ## Wrong guesses
 

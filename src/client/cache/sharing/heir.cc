@@ -84,12 +84,17 @@ std::vector<Decline> Heir::take(Lines& lines, const Offer& offer, const Interrup
   KeeperLink keeper(agent_socket_);
   for (size_t at = 0; at < sought.size(); ++at) {
     const Stored stored =
-        sought[at].finding == Finding::kEnclosed
+        sought[at].finding == Finding::kEnclosed && index_.header().bequeaths == 0
             ? store(keeper, offer.values[lacking[at]], sought[at], offer.came_at, interrupted)
             : Stored::kFailed;
     // A device that is away may have the room.
     const bool for_room = stored == Stored::kNoRoom && lines.prompt() == lines.in_pool();
     stored == Stored::kWhole ? held.push_back(at) : declined.push_back({lacking[at], for_room});
+  }
+  // A host that is drained itself may not grow, and so has made room for one value by evicting another.
+  for (const size_t at : held) {
+    if (index_.header().bequeaths != 0 && at < lacking.size() && !index_.find({hashes[at]}, Duration::max()))
+      declined.push_back({lacking[at], true});
   }
   index_.header().lacking_hints |= hints.publish(std::move(held)).to_ullong();
   return declined;
