@@ -63,6 +63,37 @@ Those runs cannot tell the host from a regression. [Alternating runs](performanc
 One worker's plain claims, one after another, took 16.5 to 18.8 µs over TCP there (0.4.0: 16.7 to 19.3). Over a ring they took 4.1 to 4.6 µs (0.4.0: 3.2 to 3.5).
 On a busy machine that gap was 0.4 µs, and was there by e7d82c26. The watch's timer, which each such claim now sets and cancels, is a suspect.
 
+## A long tail under the cap
+
+A take is cut from one device's blocks, and it went to the device with the most. That kept the two shelves even, so 163 blocks served no take over about 70.
+And a take that missed renewed a part and searched for the rest, which is two round trips. These are of an eighth of `eight-heavy.toml` on the simulated clock:
+
+| Each with the chosen ones above it | Takes that wait | p99, in round trips |
+|---|---|---|
+| Before | 4.4% | 2.3 |
+| Up to 512 spare victims, not 64 | 4.5% | 2.3 |
+| **Cut from the smallest shelf that suffices,** while takes are large for the cap | 1.9% | 2.2 |
+| Refill at three quarters, not half, for 17% more packets | 1.8% | 2.1 |
+| **Renew all of a take that misses** | 1.9% | 1.3 |
+| Up to 512 spare victims, which a cache loses early | 1.9% | 1.1 |
+
+On 32 cores, [three alternating runs](performance/eight-workers.txt) had 2.0% of takes wait, against 4.2%. Take p99 was 457, 649 and 1,178 µs, against 526, 610 and 873, in the order of the time that the host stole.
+So the gain in time is within the noise: the two quietest runs differ by 13%. **It is still 4.5 times `noop`'s at best.** A p99 with no round trip needs under 1% of takes to miss,
+so nearly 200 blocks on one device for each of 512 workers. That is 2.4% of the pool with nothing in use, and the cap is 2%.
+
+## Where the rest goes
+
+`eight` itself did not change: 286 to 369 µs and 16.6 to 17.4 cores, beside `echo`'s 153 to 194 and 9.9 to 10.9, and `noop`'s 88 to 114. Twice `noop`'s take would be within a fifth of `echo`'s own.
+Of the 6.5 cores above `echo`, workers have about 4.5 and devices 1.5.
+
+A profile of half that load, on a busy machine, was flat. No function of the library had over 2% of the workers' time, except the two that poll for a reply. A write takes about 120 µs where `echo`'s takes 70, and a worker polls meanwhile.
+The hottest of the others are first touches after a sleep: `malloc`, the loop's lock and `Stock::take`. To test that, the heap was put on huge pages with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`.
+Cores fell by 5, 2 and 6% in three pairs of runs. That is the program's choice, and not the library's.
+
+Through the faults, the worst second was 2.2, 1.8 and 2.8 times the steady p99, with 0.00% refused.
+
+Refilling one device at each tick would save half of the refills' packets, which is a tenth of all. It needs twice the stock, which the cap does not allow, and was not built.
+
 ## 1,024 hosts
 
 `SLOW=2 tests/links/upkeep_costs.py 1024x16x2 --states full`, once for each. The gain includes packed frames, home devices and resting agents.

@@ -72,7 +72,7 @@ The other collapsed while the pool was first filling, with six requests an opera
 
 Large inserts, and those refused three times, still ask every device. On the simulated clock, holdings dip to 89% as an overload begins. `half-reboot.toml` has not been run.
 
-## Two leads
+## Since then
 
-- While a worker is swamped, each refusal lowers its ceiling to about what it holds, and nothing raises it. So it may follow its own losses down, which would explain the debt that is paid twice and the collapses. Keeping the two ceilings apart would end that. This is from reading, and untried.
-- The long form of `AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind` failed at 2282ecbe: the newcomer had 89.2% of its share, and needs 90%.
+[The next entry](the-onset-of-overload.md) traces the dip and the collapse while filling. It widens congestion, and deletes the swamped worker's margin.
+The lags that gave 6.6 and 6.8 ms are measured again there.

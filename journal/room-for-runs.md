@@ -38,4 +38,18 @@ Six Python processes insert 1 to 9 blocks at uneven rates over TCP, on 8 cores o
 No insert was refused. In the first row a third run would have been above the waiter's share, and was refused after its 15 s, which count as "during".
 
 **The aim of 3 s is missed where caches turn over slowly and do not listen.** Only `evict` chooses victims, so the place is empty when its last claim has had its turn.
-Keeping an empty segment ready in a large pool would hide that for the first run. It was not tried.
+With random victims and 100 claims in the place, that takes about five turnovers, wherever the place is. On paper, emptying eight places at once saves only a fifth.
+
+## A spare place
+
+So in a pool of 256 GiB or more, of which such caches hold over half, the managers keep one segment cleared for nobody. It is the same word, with a party that never claims, and its free blocks count in no share.
+It is usually taken while the pool first fills, and then costs no eviction. A run of up to 512 blocks gets it by one CAS of the party. For a longer one it is given up.
+
+| 512 GiB, 4 devices, `take`, random victims | Waits, s |
+|---|---|
+| The first run | 0.07, 0.07 |
+| A second, at once | **7.50, 5.91** |
+| A third, 15 s later | 0.03, 0.03 |
+
+**The aim is met for a run that comes alone, and still missed for one that follows it closely,** or is longer, or in a smaller pool that turns over slowly.
+The price is 1 GiB that lies idle, at most 0.4% of the pool, until those caches have been idle for 2 s. The others' p99 was not measured again.
