@@ -114,6 +114,12 @@ class Cache {
   // Nothing if the keeper is out of reach.
   std::optional<CacheStats> stats();
 
+  // As on Worker.
+  static SharedBuffer buffer(size_t size) { return SharedBuffer::make(size); }
+  [[nodiscard]] static SharedBuffer share_memory(int fd, std::span<std::byte> bytes) {
+    return SharedBuffer::of_file(fd, bytes);
+  }
+
   // Throws std::invalid_argument for a key that is too long.
   static void check_key(std::string_view key);
 

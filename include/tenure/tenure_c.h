@@ -22,6 +22,7 @@ extern "C" {
 typedef struct tenure_worker tenure_worker;
 typedef struct tenure_claim tenure_claim;
 typedef struct tenure_reserve tenure_reserve;
+typedef struct tenure_buffer tenure_buffer;
 
 typedef enum tenure_status {
   TENURE_OK = 0,
@@ -197,6 +198,14 @@ tenure_status tenure_claim_give_for(tenure_claim* claim, unsigned head, const ch
                                     int64_t timeout);
 /* Frees the handle. If it still holds blocks, they are released in the background. */
 void tenure_claim_free(tenure_claim* claim);
+
+/* Memory for large reads and writes, which a device on this machine then copies only once: new zeros, or the
+ * caller's own shared mapping of a file on tmpfs. Free that one before it is unmapped. */
+tenure_status tenure_worker_buffer(tenure_worker* worker, size_t size, tenure_buffer** buffer);
+tenure_status tenure_worker_share_memory(tenure_worker* worker, int fd, void* data, size_t size,
+                                         tenure_buffer** buffer);
+void* tenure_buffer_data(const tenure_buffer* buffer);
+void tenure_buffer_free(tenure_buffer* buffer);
 
 #ifdef __cplusplus
 }

@@ -1,4 +1,4 @@
-"""`python_mover.py claims|cache DIR MEMORY_FD`: tests/speed/value_mover.cc in Python."""
+"""`python_mover.py [shared-]claims|cache DIR MEMORY_FD`: tests/speed/value_mover.cc in Python."""
 
 import mmap
 import sys
@@ -47,8 +47,12 @@ class CacheMover:
 
 def main() -> None:
     way, directory, file = sys.argv[1:]
-    mover: ClaimMover | CacheMover = ClaimMover(directory) if way == "claims" else CacheMover(directory)
-    obey(mover, memoryview(mmap.mmap(int(file), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)))
+    mover: ClaimMover | CacheMover = ClaimMover(directory) if "claims" in way else CacheMover(directory)
+    memory = memoryview(mmap.mmap(int(file), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE))
+    if way.startswith("shared-"):
+        user: tenure.Worker | Cache = mover.worker if isinstance(mover, ClaimMover) else mover.cache
+        user.share_memory(int(file), memory)
+    obey(mover, memory)
 
 
 def obey(mover: ClaimMover | CacheMover, memory: memoryview) -> None:

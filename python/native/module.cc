@@ -75,6 +75,7 @@ PYBIND11_MODULE(_native, native) {
   module.attr("VERSION") = TENURE_VERSION;
   module.attr("BLOCK_SIZE") = kBlockSize;
   module.attr("DEFAULT_TIMEOUT") = kDefaultSeconds;
+  bind_shared_buffer(module);
   bind_claim(module);
   Class worker = bind_worker(module);
   bind_reserve(module, worker);

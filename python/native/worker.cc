@@ -24,6 +24,20 @@ std::filesystem::path agent_socket(const OptionalPath& directory, py::handle hea
   return tenure::agent_socket(locating(directory, head, socket));
 }
 
+struct Closer {
+  void operator()(Worker* dropped) {
+    {
+      const GilReleased released;
+      // An exit should not wait for a dead device; the agent cleans up.
+      dropped->close(std::chrono::seconds(1));
+      delete dropped;
+    }
+    std::exchange(shared_memory, {});
+  }
+
+  std::vector<py::object> shared_memory;  // until the worker is closed
+};
+
 SharedWorker connect(const OptionalPath& directory, py::handle head, const std::string& name,
                      const OptionalPath& socket, double timeout, bool cache) {
   ConnectOptions options = locating(directory, head, socket);
@@ -31,12 +45,7 @@ SharedWorker connect(const OptionalPath& directory, py::handle head, const std::
   options.cache = cache;
   options.timeout = to_timeout(timeout);
   options.interrupted = GilReleased::interrupted;
-  return {new Worker(without_gil([&] { return tenure::connect(options); })), [](Worker* dropped) {
-            const GilReleased released;
-            // An exit should not wait for a dead device; the agent cleans up.
-            dropped->close(std::chrono::seconds(1));
-            delete dropped;
-          }};
+  return {new Worker(without_gil([&] { return tenure::connect(options); })), Closer()};
 }
 
 // The arguments of claim and claim_many.
@@ -141,8 +150,14 @@ void count(Worker& self, const std::string& name, py::handle amount) {
   without_gil([&] { self.count(name, number); });
 }
 
-void close(Worker& self, double timeout) {
-  without_gil([&] { self.close(to_timeout(timeout)); });
+void share(const SharedWorker& self, py::handle fd, py::handle buffer) {
+  py::object shared = share_memory(fd, buffer);
+  std::get_deleter<Closer>(self)->shared_memory.push_back(std::move(shared));
+}
+
+void close(const SharedWorker& self, double timeout) {
+  const std::vector<py::object> shared = std::exchange(std::get_deleter<Closer>(self)->shared_memory, {});
+  without_gil([&] { self->close(to_timeout(timeout)); });
 }
 
 template <auto Getter>
@@ -190,10 +205,16 @@ Class bind_worker(Module& module) {
            "A raw load of up to 8 MiB.")
       .def("load_into", load_into, "address"_a, "buffer"_a, timeout_argument(), py::kw_only(),
            "permit"_a = py::none(), "A raw load that fills the whole buffer. Returns its size in bytes.")
+      .def(
+          "buffer", [](const Worker& /*self*/, py::handle size) { return new_buffer(size); }, "size"_a,
+          "A memoryview of new zeros, which a device on this machine copies to and from directly.")
+      .def("share_memory", share, "fd"_a, "buffer"_a,
+           "The same for a shared mapping of that file on tmpfs, which cannot be closed before this worker "
+           "is.")
       .def("count", count, "name"_a, "amount"_a = 1, "Adds to a count that the agent exports.")
       .def("close", close, timeout_argument(), "Releases every claim, and gives up the slot.")
       .def("__enter__", [](const py::object& self) { return self; })
-      .def("__exit__", [](Worker& self, py::handle /*type*/, py::handle /*error*/,
+      .def("__exit__", [](const SharedWorker& self, py::handle /*type*/, py::handle /*error*/,
                           py::handle /*trace*/) { close(self, kDefaultSeconds); })
       .def("__repr__", [](const Worker& self) {
         return without_gil(

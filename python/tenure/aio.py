@@ -271,6 +271,12 @@ class Worker(_Memory):
     def pool_hosts(self) -> int:
         return self.blocking.pool_hosts
 
+    def buffer(self, size: int) -> memoryview:
+        return self.blocking.buffer(size)
+
+    def share_memory(self, fd: int, buffer: Buffer) -> None:
+        self.blocking.share_memory(fd, buffer)
+
     async def count(self, name: str, amount: int = 1) -> None:
         self.blocking.count(name, amount)
 

@@ -51,6 +51,26 @@ static void claims_are_written_read_and_released(tenure_worker* worker) {
   tenure_claim_free(claim);
 }
 
+static void a_shared_buffer_is_written_and_read(tenure_worker* worker) {
+  const size_t size = 2 * TENURE_BLOCK_SIZE;
+  tenure_buffer* buffer = NULL;
+  tenure_claim* claim = NULL;
+  CHECK(tenure_worker_buffer(worker, 0, &buffer) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_worker_buffer(worker, 2 * size, &buffer) == TENURE_OK);
+  CHECK(tenure_worker_claim(worker, 2, false, WAIT, &claim) == TENURE_OK);
+  char* const bytes = tenure_buffer_data(buffer);
+  CHECK(tenure_worker_share_memory(worker, -1, bytes, size, &buffer) == TENURE_BAD_ARGUMENT);
+  for (char round = 1; round < 4; ++round) {
+    bytes[size - (size_t)round] = round;
+    CHECK(tenure_claim_write(claim, 0, bytes, size, WAIT) == TENURE_OK);
+    CHECK(tenure_claim_read(claim, 0, bytes + size, size, WAIT) == TENURE_OK);
+    CHECK(memcmp(bytes, bytes + size, size) == 0);
+  }
+  CHECK(tenure_claim_release(claim, WAIT, NULL) == TENURE_OK);
+  tenure_claim_free(claim);
+  tenure_buffer_free(buffer);
+}
+
 static void many_claims_have_each_its_own_status(tenure_worker* worker) {
   const tenure_claim_request requests[3] = {{1, false, false}, {2049, false, false}, {4, true, false}};
   tenure_claim* claims[3];
@@ -174,6 +194,7 @@ int main(int argc, char** argv) {
   CHECK(tenure_connect_head(argv[1], 1, "in C", WAIT, &second) == TENURE_OK);
   CHECK(tenure_worker_describe(second, &info) == TENURE_OK && info.head == 1 && info.pool_blocks == 2048);
   claims_are_written_read_and_released(first);
+  a_shared_buffer_is_written_and_read(first);
   many_claims_have_each_its_own_status(first);
   many_accesses_have_each_its_own_status(first);
   a_reserve_gives_claims_that_outlive_it(first);

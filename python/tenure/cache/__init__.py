@@ -77,6 +77,17 @@ class Cache:
             _options.flag("shared", shared),
             _KEEPER_COMMAND,
         )
+        self._shared_memory: list[memoryview] = []
+
+    def buffer(self, size: int) -> memoryview:
+        """New zeros, which a device on this machine copies to and from directly."""
+        self._open()
+        return _native.new_buffer(size)
+
+    def share_memory(self, fd: int, buffer: Buffer) -> None:
+        """The same for a shared mapping of that file on tmpfs, which must stay open while this cache is."""
+        self._open()
+        self._shared_memory.append(_native.share_memory(fd, buffer))
 
     def set(self, key: Key, value: Buffer) -> bool:
         """Stores a contiguous buffer, or a list of them end to end. True once the whole host can get it."""
@@ -155,6 +166,7 @@ class Cache:
     def close(self) -> None:
         """The values stay. The process's slot is given up with its last cache."""
         self._cache = None
+        self._shared_memory.clear()
 
     def __enter__(self) -> Cache:
         return self

@@ -10,6 +10,7 @@
 struct tenure_worker : tenure::Worker {};
 struct tenure_claim : tenure::Claim {};
 struct tenure_reserve : tenure::Reserve {};
+struct tenure_buffer : tenure::SharedBuffer {};
 
 namespace {
 
@@ -367,3 +368,24 @@ tenure_status tenure_claim_give_for(tenure_claim* claim, unsigned head, const ch
 }
 
 void tenure_claim_free(tenure_claim* claim) { delete claim; }
+
+tenure_status tenure_worker_buffer(tenure_worker* worker, size_t size, tenure_buffer** buffer) {
+  return guarded([&] {
+    required(worker, "worker");
+    required(buffer, "buffer");
+    *buffer = new tenure_buffer{tenure::Worker::buffer(size)};
+  });
+}
+
+tenure_status tenure_worker_share_memory(tenure_worker* worker, int fd, void* data, size_t size,
+                                         tenure_buffer** buffer) {
+  return guarded([&] {
+    required(worker, "worker");
+    required(buffer, "buffer");
+    *buffer = new tenure_buffer{tenure::Worker::share_memory(fd, span_at<std::byte>(data, size, "data"))};
+  });
+}
+
+void* tenure_buffer_data(const tenure_buffer* buffer) { return buffer == nullptr ? nullptr : buffer->data(); }
+
+void tenure_buffer_free(tenure_buffer* buffer) { delete buffer; }

@@ -39,6 +39,12 @@ void Conversation::send(Op op, ByteView first, ByteView second) {
   ++requests_;
 }
 
+void Conversation::send_direct(Op op, ByteView payload) {
+  const RequestHeader header{.size = static_cast<uint32_t>(payload.size()), .op = op, .packed = kDirect};
+  for (const ByteView part : {bytes_of(header), payload}) pipe_->output().append(part);
+  ++requests_;
+}
+
 void Conversation::lend(Op op, ByteView first, Loan loan) {
   if (const size_t size = size_of_all(loan.place); is_worth_lending(size, loan.place.size())) {
     places_.push_back({loan.lender, std::move(loan.place), loan.on_moved, size, requests_});

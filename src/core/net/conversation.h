@@ -24,6 +24,10 @@ class Conversation {
   void revoke(const void* lender);
   size_t backlog() const { return pipe_->output().size() + lent_bytes_; }
 
+  void send_direct(Op op, ByteView payload);  // see direct.h
+  uint64_t requests() const { return requests_; }
+  uint64_t replies() const { return replies_; }
+
   // Sends what it can, up to the end of the first lent body.
   void write();
   bool can_write_more() const { return !pipe_->stuck() && backlog() > 0; }

@@ -19,6 +19,7 @@ enum class Feature : uint8_t {
   kStripes = 10,      // see greeting.h
   kGcm = 13,          // records are sealed with AES-256-GCM
   kPadding = 14,      // a frame's header may be followed by padding
+  kDirect = 15,       // see core/net/direct.h
 };
 
 struct Features {
@@ -41,6 +42,7 @@ inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kStripes)
                                              .with(Feature::kGcm)
                                              .with(Feature::kPadding)
+                                             .with(Feature::kDirect)
                                              .with(Feature::kSweep)
                                              .with(Feature::kBookings)
                                              .with(Feature::kFenceWorkers)

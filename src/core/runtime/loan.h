@@ -22,6 +22,9 @@ struct Loan {
   // has been read, or the whole payload placed. It never runs after the loan has ended, and may be destroyed
   // on that thread.
   std::function<void()> on_moved;
+  // The device should copy it itself, if it still can: see Link::reach. The request is a load or store of one
+  // range. A store that is revoked may then land only in part.
+  bool direct = false;
 };
 
 size_t size_of_all(const auto& parts) {

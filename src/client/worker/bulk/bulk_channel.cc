@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kShortRoom = 8 << 20;
 constexpr uint64_t kRoomPerStripe = 4 * kPieceBytes;
+constexpr uint64_t kDirectRoom = 3 * kBlockBytes;
 // Less is cheaper to copy than to lend.
 constexpr uint64_t kLeastLent = 16 << 10;
 // What a link has yet to send holds up the small requests behind it.
@@ -118,6 +119,7 @@ void BulkChannel::refuse_late(Sender& sender) {
 bool BulkChannel::has_room(const Sender& sender) const {
   if (!links_.is_ready(0)) return loads_[0].flights.empty();
   if (!sender.is_long()) return short_.under_way < kShortRoom;
+  if (sender.is_direct()) return long_.under_way < kDirectRoom;
   return long_.under_way < std::max(window_.bytes(), width_ * kRoomPerStripe);
 }
 
@@ -135,7 +137,7 @@ std::optional<size_t> BulkChannel::stripe_for(const Queue& queue) const {
   const auto consider = [&](size_t stripe) {
     if (!best || loads_[stripe].bytes < loads_[*best].bytes) best = stripe;
   };
-  for (size_t stripe = 1; stripe < width_ && &queue == &long_; ++stripe) {
+  for (size_t stripe = 1; stripe < width_ && &queue == &long_ && !queue.line.front()->is_direct(); ++stripe) {
     if (links_.is_ready(stripe)) consider(stripe);
   }
   if (trunk_takes(*queue.line.front())) {
@@ -177,7 +179,7 @@ void BulkChannel::ring() {
 }
 
 void BulkChannel::serve() {
-  if (!long_.line.empty()) choose_width();
+  if (!long_.line.empty() && !long_.line.front()->is_direct()) choose_width();
   while (true) {
     const std::optional<size_t> for_short = stripe_for(short_);
     const std::optional<size_t> for_long = long_went_last_ && for_short ? std::nullopt : stripe_for(long_);
@@ -222,6 +224,7 @@ void BulkChannel::send(Sender& sender, size_t stripe, uint64_t piece, Op op, con
   if (range.length < kLeastLent && loan.body.size() <= 1)
     return channel.send(op, bytes_of(range), loan.body.empty() ? ByteView() : loan.body[0], handler);
   loan.lender = &sender;
+  loan.direct = sender.is_direct();
   channel.lend(op, bytes_of(range), std::move(loan), handler);
   // The worker's other calls wait while the loop's thread sends, so it sends about one piece in each turn.
   if (op == Op::kStore && stripe == 0) stored_this_turn_ += range.length;

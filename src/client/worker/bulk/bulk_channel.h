@@ -30,6 +30,7 @@ class BulkChannel final : private Runtime::Alarm {
     explicit Sender(uint64_t size) : size_(size) {}
     virtual ~Sender() = default;
     uint64_t size() const { return size_; }
+    bool is_direct() const { return is_direct_; }
     bool in_line() const { return place_.has_value(); }
 
    private:
@@ -44,6 +45,7 @@ class BulkChannel final : private Runtime::Alarm {
     bool is_long() const { return size_ > kPieceBytes; }
 
     const uint64_t size_;
+    bool is_direct_ = false;
     std::optional<Line::iterator> place_;
     std::optional<TimeLimit> limit_;
     uint64_t rank_ = 0;  // in the order of arrival
@@ -58,6 +60,10 @@ class BulkChannel final : private Runtime::Alarm {
   bool admits(Sender& sender, TimeLimit limit);
   // Says that its time is up. True if that counts as a refusal.
   bool expire(const Sender& sender);
+
+  // Before a long sender's first piece: it is direct if the device has mapped all of its memory. Its pieces
+  // are then whole blocks, and take the trunk, since the device's own threads share the work.
+  void try_direct(Sender& sender, const Loan& whole) { sender.is_direct_ = links_.trunk().reach(whole); }
 
   // Whether a sender that is not in line may send a piece on stripe 0 now.
   bool may_send(const Sender& sender) const {
