@@ -64,4 +64,4 @@ Those alternatives were argued, and not built.
 - Reno in place of BBR gave 8.8/9.2 against 6.2/7.7 over loopback. That says nothing of real cards, so the machine's own choice stands.
 - intel-ipsec-mb's header aligns its key only if `LINUX` is defined, and the library crashes otherwise.
 
-Buffers that the device maps were not built. Plain rings now reach 94% of the modelled link at 256 MiB, though for over three times the CPU of that trial's.
+[Buffers that the device maps](one-copy.md) came later. Plain rings reach 94% of the modelled link at 256 MiB, though for over three times the CPU of that trial's.
