@@ -1,6 +1,6 @@
 /* A restored device that serves on, and hears of its lost past only later. Run it with check.py.
  *
- * This goes on from rollback.pml, which has how a lost mark is told, and witness.pml, which has how lost answers are.
+ * This goes on from rollback.pml, which has how a lost milestone is told, and witness.pml, which has how lost answers are.
  * One block, and two hosts with two workers and one, which claim, write, give, accept and release it. Workers die or sleep, agents restart,
  * and managers offer, fence and sweep. With OLD, host 0 is of 0.4.0: it has one worker, and its agent shows no testimony.
  * What must hold: no host is served from a memory that has lost what any of its workers was told, be it a fence. A restore costs
@@ -24,8 +24,8 @@ mtype = {
   hosts_await_agent,    /* after a start, a host's workers wait until its agent has shown those files */
   slots_await_agent,    /* and no slot is opened, since its next worker overwrites the file */
   fenced_slots_count,   /* a slot that was fenced after the restore still testifies */
-  late_mark_spares,     /* once a worker has been let in, a lost mark ends only its host's incarnation */
-  late_mark_fences_once /* and not one that began after the restore */
+  late_milestone_spares,     /* once a worker has been let in, a lost milestone ends only its host's incarnation */
+  late_milestone_fences_once /* and not one that began after the restore */
 };
 
 #define HOST(w) ((w) / 2)
@@ -45,8 +45,8 @@ byte uses[2], written[2];
 bit holds[2], holds_since[2], told_fenced[2];
 byte heard[3], filed[3], calls;
 bit filed_fence[3], dead[3];
-bit mark[5];              /* of workers, and then agents: it was given after the copy was made, and before the restore */
-byte mark_names[3];       /* the incarnation that a worker shows it for */
+bit milestone[5];              /* of workers, and then agents: it was given after the copy was made, and before the restore */
+byte milestone_names[3];       /* the incarnation that a worker shows it for */
 
 bit P1_fenced_is_served, P2_served_from_lost_past, P2_later_claim_lost, P10_lost_without_cause;
 #define check(bad, name) name = (bad); assert(!name)
@@ -55,7 +55,7 @@ byte i, j;                /* scratch: 0 between steps */
 #define LIVE(h) (uses[h] == now.incarnation[h])
 #define IS_NEW(h) (!OLD || h == 1)
 #define RUNS(w) (!dead[w] && (!OLD || w != 1))
-#define MAY_CALL(w) (RUNS(w) && LIVE(HOST(w)) && !awaited[HOST(w)] && !filed_fence[w] && !(restored && mark[w]) && calls < CALLS)
+#define MAY_CALL(w) (RUNS(w) && LIVE(HOST(w)) && !awaited[HOST(w)] && !filed_fence[w] && !(restored && milestone[w]) && calls < CALLS)
 #define LOST(w) ((filed[w] > now.given[w] && (ON(fenced_slots_count) || !now.slot_fenced[w])) || (ON(fence_is_noted) && filed_fence[w]))
 
 inline assign(to, from) {
@@ -76,8 +76,8 @@ inline found_out(h) {
 }
 inline judge(h, names_it) {
   if
-  :: !served_since || !ON(late_mark_spares) -> printf("  the device is wiped\n"); found_out(0); found_out(1);
-     for (i : 0 .. 4) { mark[i] = 0 }; i = 0
+  :: !served_since || !ON(late_milestone_spares) -> printf("  the device is wiped\n"); found_out(0); found_out(1);
+     for (i : 0 .. 4) { milestone[i] = 0 }; i = 0
   :: else -> if :: names_it -> found_out(h) :: else fi
   fi
 }
@@ -106,16 +106,16 @@ inline worker(w, h) {
   :: d_step { MAY_CALL(w) && holds[h] -> call(w, h, 1) }
   :: d_step { MAY_CALL(w) && holds[h] -> call(w, h, 2) }
   :: d_step { w == !OLD && RUNS(w) && !LIVE(h) && !filed_fence[w] -> printf("worker %d hears of its fence\n", w); told_fenced[h] = 1; filed_fence[w] = 1 }
-  :: d_step { RUNS(w) && restored && mark[w] -> printf("worker %d wakes, and shows a lost mark\n", w);
-       mark[w] = 0; judge(h, mark_names[w] == now.incarnation[h]); mark_names[w] = 0 }
+  :: d_step { RUNS(w) && restored && milestone[w] -> printf("worker %d wakes, and shows a lost milestone\n", w);
+       milestone[w] = 0; judge(h, milestone_names[w] == now.incarnation[h]); milestone_names[w] = 0 }
   fi
 }
 inline host(h) {
   if
-  :: d_step { h == 0 && has_copy && !restored && !mark[3 + h] -> printf("agent %d gets a mark\n", h); mark[3 + h] = 1 }
-  :: d_step { mark[3 + h] -> printf("agent %d restarts, or gets a newer mark\n", h); mark[3 + h] = 0 }
+  :: d_step { h == 0 && has_copy && !restored && !milestone[3 + h] -> printf("agent %d gets a milestone\n", h); milestone[3 + h] = 1 }
+  :: d_step { milestone[3 + h] -> printf("agent %d restarts, or gets a newer milestone\n", h); milestone[3 + h] = 0 }
   :: d_step { printf("agent %d connects\n", h);
-       if :: restored && mark[3 + h] -> judge(h, !now.fenced_since[h] || !ON(late_mark_fences_once)) :: else fi;
+       if :: restored && milestone[3 + h] -> judge(h, !now.fenced_since[h] || !ON(late_milestone_fences_once)) :: else fi;
        if :: IS_NEW(h) && LIVE(h) && (LOST(2 * h) || LOST(1 + h)) -> found_out(h) :: else fi;
        awaited[h] = 0 }
   /* If the lost past had the same incarnation, the files or the workers' own counts end it again. */
@@ -135,8 +135,8 @@ end: do
   :: host(0)
   :: host(1)
   /* A link's token is in the file, and shows as a lost answer does. */
-  :: d_step { has_copy && !restored && !mark[0] && MAY_CALL(0) -> printf("worker 0 connects, and gets a mark\n");
-       calls++; mark[0] = 1; mark_names[0] = uses[0]; now.given[0]++; heard[0] = now.given[0]; filed[0] = heard[0] }
+  :: d_step { has_copy && !restored && !milestone[0] && MAY_CALL(0) -> printf("worker 0 connects, and gets a milestone\n");
+       calls++; milestone[0] = 1; milestone_names[0] = uses[0]; now.given[0]++; heard[0] = now.given[0]; filed[0] = heard[0] }
   :: d_step { RUNS(1) -> printf("FAULT worker 1 dies\n"); dead[1] = 1; filed[1] = filed[1] * ON(counts_outlive) }
   :: d_step { dead[1] && !now.slot_fenced[1] && LIVE(0) -> printf("its slot is fenced\n"); now.slot_fenced[1] = 1 }
   /* The next epoch is one more thing that the device can lose. */

@@ -1,7 +1,7 @@
 /* A device that is put back to an older state while no agent can show it: one block, its holder's two channels.
  * Run it with check.py.
  *
- * rollback.pml has the agents' marks. Here only the holder is left, with its counts of answers and a mark from each connection.
+ * rollback.pml has the agents' milestones. Here only the holder is left, with its counts of answers and a milestone from each connection.
  * What must hold: a holder is never served from a memory that has lost what it was told, and is never fenced without a restore.
  */
 #ifndef CALLS
@@ -16,7 +16,7 @@ mtype = {
   nothing,
   answers_are_shown,    /* a worker that has had more answers than the device has given is fenced */
   both_channels_shown,  /* each channel shows the other's answers too, since a read relies on a claim */
-  later_mark_shown,     /* and the later of their marks, since a new link sets its count back */
+  later_milestone_shown,     /* and the later of their milestones, since a new link sets its count back */
   answers_not_requests, /* it counts what it heard, since a request may never have arrived */
   counted_after_effect, /* a copy never has a count without its effect */
   count_set_to_shown    /* answers that were lost on the way do not make up for those that a restore loses */
@@ -25,14 +25,14 @@ mtype = {
 #define CLAIMS 0
 #define BULK 1
 typedef Memory {
-  byte given[2], marked;
+  byte given[2], last_given;
   bit owned, fenced;    /* by the holder; the holder */
   byte data
 };
 Memory now, copy;
 bit has_copy, restored;
 
-byte heard[2], mark[2], clock, calls;
+byte heard[2], milestone[2], clock, calls;
 bit open[2];
 byte running;           /* one more than the channel whose request the device has begun */
 bit holds;              /* as the holder was told */
@@ -42,7 +42,7 @@ bit P2_served_from_lost_past, P10_fenced_without_cause;
 #define check(bad, name) name = (bad); assert(!name)
 
 inline assign(to, from) {
-  to.given[0] = from.given[0]; to.given[1] = from.given[1]; to.marked = from.marked;
+  to.given[0] = from.given[0]; to.given[1] = from.given[1]; to.last_given = from.last_given;
   to.owned = from.owned; to.fenced = from.fenced; to.data = from.data
 }
 inline break_links() { open[0] = 0; open[1] = 0; running = 0 }
@@ -50,9 +50,9 @@ inline connect(c) {
   printf("channel %d connects\n", c);
   if
   :: ON(answers_are_shown) && (heard[c] > now.given[c] || (ON(both_channels_shown) && heard[1 - c] > now.given[1 - c])) ||
-     mark[c] > now.marked || (ON(later_mark_shown) && mark[1 - c] > now.marked) ->
+     milestone[c] > now.last_given || (ON(later_milestone_shown) && milestone[1 - c] > now.last_given) ->
      printf("  and is fenced\n"); now.fenced = 1; check(!restored, P10_fenced_without_cause)
-  :: else -> open[c] = 1; clock++; now.marked = clock; mark[c] = clock;
+  :: else -> open[c] = 1; clock++; now.last_given = clock; milestone[c] = clock;
      if :: ON(count_set_to_shown) -> now.given[c] = heard[c] :: else fi
   fi
 }

@@ -19,7 +19,7 @@ def test_a_value_from_the_lost_past_is_missed_though_its_writer_has_gone(configu
     cache, other = open_cache(cluster), open_cache(cluster, namespace="other")
     assert cache.set("first", bytes(4096)) and other.set("secret", b"S" * 4096) and other.delete("secret")
     writer = spawn_user(cluster)
-    assert writer.execute("result = cache.get('first')")  # a later connection would bring it a mark
+    assert writer.execute("result = cache.get('first')")  # a later connection would bring it a milestone
     with lost_past(cluster):
         assert writer.execute("result = cache.set('new', b'N' * 4096)")
         kill_without_a_trace(writer, cluster)

@@ -167,7 +167,7 @@ def test_a_device_that_is_put_back_at_another_address_becomes_a_new_one(configur
     device = cluster.start().devices[0]
     with paused(device):
         older = Snapshot(device)
-    time.sleep(1)  # for later marks
+    time.sleep(1)  # for later milestones
     first, second = (each["address"] for each in cluster.config["device"])
     with dead(*cluster.devices):
         older.put_back()

@@ -21,7 +21,7 @@ def pool(configure, request):
 
 
 def warm(worker):
-    """A connection that began after the snapshot would bring its worker a mark."""
+    """A connection that began after the snapshot would bring its worker a milestone."""
     with worker.claim(1) as claim:
         claim.write(0, b"warm")
     return worker
@@ -59,7 +59,7 @@ def test_a_holder_reads_nothing_once_a_siblings_store_is_lost(pool, fate):
     claim, sibling = kept_claim(pool.connect(0)), pool.spawn_worker(0)
     neighbour = pool.spawn_worker(1)
     permit, bystander = claim.permit(), kept_claim(neighbour)
-    assert sibling.load(0, 4, permit=permit) == b"kept"  # a later connection would bring it a mark
+    assert sibling.load(0, 4, permit=permit) == b"kept"  # a later connection would bring it a milestone
     # Even an idle worker loads once a second, and a lost answer would rightly fence its host.
     with paused(neighbour), lost_past(pool):
         sibling.store(0, b"new", permit=permit)

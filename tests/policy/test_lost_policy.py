@@ -35,7 +35,7 @@ def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(c
     cluster.set_config("device", 0, log_size="4MiB")
     cluster.start().tenure("silence", "60s")
     device, restored, away = cluster.devices[0], cluster.managers[0], cluster.managers[1]
-    time.sleep(1)  # so that each agent has a mark
+    time.sleep(1)  # so that each agent has a milestone
     with contextlib.ExitStack() as out_of_reach:
         with paused(*cluster.agents[1:]):
             with paused(device, restored):

@@ -36,9 +36,9 @@ inline void expect_sound(bool sound) {
 }
 
 // The top bits of a shared namespace's id, and of no other's. Only its values may leave the host.
-inline constexpr uint64_t kSharedMark = 0x534852;  // "SHR"
-constexpr bool is_shared(NamespaceId space) { return raw(space) >> 40 == kSharedMark; }
-constexpr NamespaceId shared_id(uint64_t hash) { return NamespaceId{kSharedMark << 40 | hash >> 24}; }
+inline constexpr uint64_t kSharedPrefix = 0x534852;  // "SHR"
+constexpr bool is_shared(NamespaceId space) { return raw(space) >> 40 == kSharedPrefix; }
+constexpr NamespaceId shared_id(uint64_t hash) { return NamespaceId{kSharedPrefix << 40 | hash >> 24}; }
 constexpr NamespaceId private_id(uint64_t hash) {
   return NamespaceId{is_shared(NamespaceId{hash}) ? ~hash : hash};
 }

@@ -19,7 +19,7 @@ Permit permit_for(const Holding& holding, const worker::TableEntry& entry) {
   return {session.pool_block(entry.block), entry.word.bits(), session.era()};
 }
 
-uint64_t mark_of(const Permit& permit) { return permit.word ^ permit.era; }
+uint64_t tombstone_of(const Permit& permit) { return permit.word ^ permit.era; }
 off_t place_of(uint64_t block) { return static_cast<off_t>(block * sizeof(uint64_t)); }
 
 }  // namespace
@@ -52,37 +52,37 @@ void DroppedPermits::end(const Holding& holding, std::span<const uint64_t> block
 
 void DroppedPermits::end_those(const Holding& holding, absl::FunctionRef<bool(uint64_t)> named) const {
   if (holding.let_go || holding.tenancy->session.lost()) return;  // the blocks may be another claim's by now
-  std::array<uint64_t, 128> marks{};                              // of a run of blocks, which go in one write
+  std::array<uint64_t, 128> tombstones{};                         // of a run of blocks, which go in one write
   uint64_t first = 0;
   size_t count = 0;
   for (size_t index = 0; index < holding.entries.size(); ++index) {
     const Permit permit = permit_for(holding, holding.entries[index]);
-    // The mark of a gap's block may be another claim's. A hand-over's gaps have no word.
+    // The tombstone of a gap's block may be another claim's. A hand-over's gaps have no word.
     if (permit.word == 0 || (holding.released_in_part && !holding.holds(index)) || !named(permit.block))
       continue;
-    if (count == marks.size() || permit.block != first + count) {
-      put(std::exchange(first, permit.block), std::span(marks).first(std::exchange(count, 0)));
+    if (count == tombstones.size() || permit.block != first + count) {
+      put(std::exchange(first, permit.block), std::span(tombstones).first(std::exchange(count, 0)));
     }
-    marks[count++] = mark_of(permit);
+    tombstones[count++] = tombstone_of(permit);
   }
-  put(first, std::span(marks).first(count));
+  put(first, std::span(tombstones).first(count));
 }
 
 bool DroppedPermits::has(const Permit& permit) const {
   const CancellationHeldOff held_off;
-  uint64_t mark = 0;
-  return pread(fd_, &mark, sizeof mark, place_of(permit.block)) == sizeof mark && mark != 0 &&
-         mark == mark_of(permit);
+  uint64_t tombstone = 0;
+  return pread(fd_, &tombstone, sizeof tombstone, place_of(permit.block)) == sizeof tombstone &&
+         tombstone != 0 && tombstone == tombstone_of(permit);
 }
 
-void DroppedPermits::put(uint64_t first_block, std::span<const uint64_t> marks) const {
+void DroppedPermits::put(uint64_t first_block, std::span<const uint64_t> tombstones) const {
   rlimit limit{};  // a write past it would raise SIGXFSZ
-  if (marks.empty() || getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
-      std::cmp_greater(place_of(first_block + marks.size()), limit.rlim_cur)) {
+  if (tombstones.empty() || getrlimit(RLIMIT_FSIZE, &limit) != 0 ||
+      std::cmp_greater(place_of(first_block + tombstones.size()), limit.rlim_cur)) {
     return;
   }
   const CancellationHeldOff held_off;
-  std::ignore = pwrite(fd_, marks.data(), marks.size_bytes(), place_of(first_block));
+  std::ignore = pwrite(fd_, tombstones.data(), tombstones.size_bytes(), place_of(first_block));
 }
 
 }  // namespace tenure::library

@@ -31,7 +31,7 @@ class DroppedPermits {
  private:
   void end_all(worker::Holding& holding) const;
   void end_those(const worker::Holding& holding, absl::FunctionRef<bool(uint64_t block)> named) const;
-  void put(uint64_t first_block, std::span<const uint64_t> marks) const;
+  void put(uint64_t first_block, std::span<const uint64_t> tombstones) const;
 
   Fd file_;
   std::atomic<int> fd_ = -1;

@@ -26,7 +26,7 @@ class LostAdd : public testing::Test {
   }
   offers::Terms terms() const { return rig.manager.read<offers::Terms>(rig.layout.offer_bodies.at(entry)); }
   std::vector<Cas> its_chain() const {
-    std::vector<Cas> chain{kChainMark};
+    std::vector<Cas> chain{kChainPrefix};
     for (uint32_t place = 0; place < terms().count; ++place) {
       const auto item = rig.manager.read<offers::Item>(rig.layout.offer_bodies.at(entry) +
                                                        sizeof(offers::Terms) + place * sizeof(offers::Item));

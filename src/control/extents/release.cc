@@ -22,8 +22,8 @@ constexpr Duration kListingTime = 50ms;
 constexpr Duration kSettlingTime = 5s;
 
 // Asks each slot for a part in proportion to what it holds.
-void share_out(BlockCount wanted, uint32_t order, Head head, const control::PoolStatus& status,
-               std::vector<Request>& by_device) {
+void allot(BlockCount wanted, uint32_t order, Head head, const control::PoolStatus& status,
+           std::vector<Request>& by_device) {
   std::vector<std::pair<size_t, control::WorkerStatus>> holders;
   BlockCount held = 0;
   for (size_t device = 0; device < by_device.size(); ++device) {
@@ -109,7 +109,7 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head
   const control::PoolStatus status = co_await pool_.status();
   if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
   std::vector<Request> by_device(devices_);
-  if (order.blocks > 0) share_out(order.blocks, runtime_.random() >> 32 | 1, head, status, by_device);
+  if (order.blocks > 0) allot(order.blocks, runtime_.random() >> 32 | 1, head, status, by_device);
   for (size_t device = 0; device < devices_ && !order.tag.empty(); ++device) {
     const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
     const HeadRecord record = status.devices[device].heads.of(head);

@@ -1,6 +1,6 @@
 #include "control/extents/room_wait.h"
 
-#include "control/pool/shares.h"
+#include "control/pool/allotments.h"
 #include "control/pool/within.h"
 #include "core/protocol/stored_figures.h"
 

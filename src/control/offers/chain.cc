@@ -14,7 +14,7 @@ Task<Stop> run_chain(TableSession& session, Chain chain) {
     const size_t left = chain.size() - first;
     const size_t part = left / requests;
     const auto some = std::span(chain).subspan(first, std::min(part + part % 2, left));
-    const Reply reply = co_await session.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(some));
+    const Reply reply = co_await session.claims().call(Op::kCas, bytes_of(kChainPrefix), bytes_of_all(some));
     if (!reply.ok()) {
       session.should_retry(reply.status, reply.cause);
       co_return Stop{first, Status::kBroken};

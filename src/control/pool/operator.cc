@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "control/pool/shares.h"
+#include "control/pool/allotments.h"
 #include "control/pool/sweep.h"
 #include "control/pool/within.h"
 
@@ -297,7 +297,7 @@ Task<bool> Operator::move_quota(Head head, DeviceIndex device, BlockCount blocks
       port(device).reader.store(port(device).layout.header.start + AddWant::offset_of(head), bytes_of(want));
   QuotaWants wants;
   wants.emplace(head, QuotaWant{blocks, raw(device)});
-  Task<bool> round = share_out(replicas_, policy, copies, std::vector(1, head), wants);
+  Task<bool> round = allot(replicas_, policy, copies, std::vector(1, head), wants);
   co_await round;
   co_return true;
 }

@@ -25,7 +25,7 @@ struct DeviceStatus {
   std::vector<WorkerStatus> workers;  // the slots of live heads that are in use or hold blocks
   Backing backing{};
   Policy policy;                        // this device's own copy
-  std::vector<PolicyRecord> records{};  // by Head, with the device's share of each quota
+  std::vector<PolicyRecord> records{};  // by Head, with the device's allotment of each quota
 };
 
 struct PoolStatus {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "control/pool/shares.h"
+#include "control/pool/allotments.h"
 
 namespace tenure::control {
 namespace {
@@ -35,7 +35,7 @@ class Pursuit {
       if (counter_ == 0 && change_.at_once) change_.at_once(policy_, copies_);
       if (policy_ != before) {
         outcome_.saved = is_saved = false;
-        outcome_.unshared = !change_.limited.empty();
+        outcome_.unallotted = !change_.limited.empty();
         continue;
       }
       outcome_.recorded = counter_ != 0 || change_.at_once;
@@ -44,9 +44,9 @@ class Pursuit {
         is_read = true;
         continue;
       }
-      if (outcome_.unshared) {
-        const bool ended = co_await share_out(replicas_, policy_, copies_, change_.limited);
-        outcome_.unshared = !ended || !outcome_.unreached.empty();
+      if (outcome_.unallotted) {
+        const bool ended = co_await allot(replicas_, policy_, copies_, change_.limited);
+        outcome_.unallotted = !ended || !outcome_.unreached.empty();
       }
       // The devices are read once more afterwards: one may have lost the change, and caught up before the
       // save.
@@ -175,7 +175,8 @@ std::string ChangeOutcome::shortfall() const {
   }
   if (!recorded) return text + "No device is known to have the change; run the command again.";
   if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
-  if (unshared && unreached.empty()) text += "The quota is not yet shared out; the managers will finish it. ";
+  if (unallotted && unreached.empty())
+    text += "The quota is not yet shared out; the managers will finish it. ";
   if (!saved) text += "It is in force, but could be undone until it is saved; run the command again. ";
   if (!text.empty()) text.pop_back();
   return text;

@@ -14,13 +14,13 @@ struct ChangeOutcome {
   std::vector<Unreached> unreached;
   bool recorded = false;    // some device has it, so managers finish it when the others return
   bool saved = false;       // most managers' disks have it too, or it needs none
-  bool unshared = false;    // a quota that the devices' shares may not follow yet
+  bool unallotted = false;  // a quota that the devices' allotments may not follow yet
   bool unhindered = false;  // every device, and enough managers, have answered so far
   // While it waits for managers: how many must answer, and how many have.
   unsigned managers_needed = 0;
   unsigned managers_heard = 0;
 
-  bool complete() const { return unreached.empty() && saved && !unshared; }
+  bool complete() const { return unreached.empty() && saved && !unallotted; }
   std::string shortfall() const;  // for a user: why it is not complete, and what happens next
 };
 

@@ -228,9 +228,9 @@ class Settlement {
     return *foundings.begin();
   }
 
-  // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
-  // list of devices changes, so that a lower quota binds even while no round can run.
-  std::vector<Cas> shares_too_high(size_t device) const {
+  // An allotment may lie above its usual part, where a round has moved it. It goes back whenever the quota or
+  // the list of devices changes, so that a lower quota binds even while no round can run.
+  std::vector<Cas> allotments_too_high(size_t device) const {
     const Replica& copy = copies_[device];
     const Policy there = copy.policy();
     std::vector<Cas> writes;
@@ -238,11 +238,12 @@ class Settlement {
       const std::optional<BlockCount> quota = policy_.limit(head);
       if (!quota) continue;
       const bool changes = quota != there.limit(head) || policy_.pool.split != there.pool.split;
-      const Share share = copy.records[raw(head)].share;
-      BlockCount most = changes || share.limit() > *quota ? split_quota(*quota, sites_)[device] : *quota;
+      const Allotment allotment = copy.records[raw(head)].allotment;
+      BlockCount most = changes || allotment.limit() > *quota ? split_quota(*quota, sites_)[device] : *quota;
       if (!copy.admitting())
         most = 0;  // new memory starts closed: the head may have used up its quota elsewhere
-      if (share.limit() > most) writes.push_back(change_share(ports_[device].layout, head, share, most));
+      if (allotment.limit() > most)
+        writes.push_back(change_allotment(ports_[device].layout, head, allotment, most));
     }
     return writes;
   }
@@ -257,7 +258,7 @@ class Settlement {
       return Cas{address, held.bits(), std::max(held, wanted).bits()};
     };
     std::vector<Cas> chain{
-        kChainMark,
+        kChainPrefix,
         raising(device_policy_at(layout, device) + offsetof(DevicePolicy, duty),
                 copies_[device].heads.pool_policy().devices[device].duty, policy_.devices[device].duty),
         raising(ManagersBoard::at(layout, offsetof(ManagersBoard, draining)), board.draining,
@@ -271,7 +272,7 @@ class Settlement {
   std::vector<Cas> settings_missing(size_t device) const {
     const Layout& layout = ports_[device].layout;
     const Replica& copy = copies_[device];
-    std::vector<Cas> writes = shares_too_high(device);
+    std::vector<Cas> writes = allotments_too_high(device);
     const ManagersBoard board = ManagersBoard::of(copy.heads.header);
     const auto raise_words = [&](size_t offset, const auto& wanted) {
       for (size_t at = 0; at < sizeof wanted; at += sizeof(Setting)) {
@@ -310,7 +311,7 @@ class Settlement {
 
     // Parties take turns on new memory, so that each knows of which founding the settings there are.
     const Address turns = ManagersBoard::at(layout, offsetof(ManagersBoard, turns));
-    writes.insert(writes.begin(), {kChainMark, {turns, board.turns, board.turns + 1}});
+    writes.insert(writes.begin(), {kChainPrefix, {turns, board.turns, board.turns + 1}});
     return writes;
   }
 
@@ -436,8 +437,8 @@ Task<Replica> bring_bans(ManagerPort& port, Policy policy) {
   co_return Replica{.heads = {Status::kMismatch}};
 }
 
-Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit) {
-  return {layout.policy.at(raw(head)) + offsetof(PolicyRecord, share), seen.bits(),
+Cas change_allotment(const Layout& layout, Head head, Allotment seen, BlockCount limit) {
+  return {layout.policy.at(raw(head)) + offsetof(PolicyRecord, allotment), seen.bits(),
           seen.changed_to(limit).bits()};
 }
 

@@ -27,7 +27,7 @@ struct Replica {
 
 Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* mirror = nullptr);
 
-Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
+Cas change_allotment(const Layout& layout, Head head, Allotment seen, BlockCount limit);
 
 // One device, for a party with the managers' key.
 class ManagerPort {
@@ -74,8 +74,8 @@ class Replicas {
 
   // Merges `policy` and the devices' copies both ways, lets new devices admit hosts when they may, and
   // carries out the fences that the policy calls for. Returns each device's copy: all that is done on those
-  // that were read. A device that has stalled delays the others only briefly. It only lowers shares;
-  // share_out() raises them. `policy` must outlive the task. `veto` may throw to stop it. It sees what the
+  // that were read. A device that has stalled delays the others only briefly. It only lowers allotments;
+  // allot() raises them. `policy` must outlive the task. `veto` may throw to stop it. It sees what the
   // devices have after each reading, before any is written to.
   using Veto = std::function<void(const Policy&)>;
   Task<std::vector<Replica>> settle(Policy& policy, Veto veto = {});

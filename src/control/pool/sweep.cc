@@ -140,17 +140,18 @@ class Pass {
   Swept swept_;
 };
 
-// A mark rises to what was fenced `before`, once a later read has counted none of its words.
-std::vector<Cas> marks_to_raise(const Layout& layout, const Heads& before, const Heads& after) {
-  std::vector<Cas> marks;
+// A watershed rises to what was fenced `before`, once a later read has counted none of its words.
+std::vector<Cas> watersheds_to_raise(const Layout& layout, const Heads& before, const Heads& after) {
+  std::vector<Cas> watersheds;
   for (size_t head = 0; head < std::min(before.records.size(), after.records.size()); ++head) {
     const Incarnation fenced = before.records[head].tenancy.fenced_through();
     const HeadRecord& record = after.records[head];
     if (record.stale == 0 && record.swept < fenced) {
-      marks.push_back({layout.heads.at(head) + offsetof(HeadRecord, swept), raw(record.swept), raw(fenced)});
+      watersheds.push_back(
+          {layout.heads.at(head) + offsetof(HeadRecord, swept), raw(record.swept), raw(fenced)});
     }
   }
-  return marks;
+  return watersheds;
 }
 
 }  // namespace
@@ -168,8 +169,8 @@ Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads) {
     const Swept swept = co_await pass.run();
 
     Heads after = co_await read_heads(channel, layout, heads.records.size());
-    const std::vector<Cas> marks = marks_to_raise(layout, heads, after);
-    if (!marks.empty()) co_await channel.cas(marks);
+    const std::vector<Cas> watersheds = watersheds_to_raise(layout, heads, after);
+    if (!watersheds.empty()) co_await channel.cas(watersheds);
     all = {after.ok() ? swept.status : after.status, all.freed + swept.freed, all.loads + swept.loads};
     again = after.ok() && pass.is_outgrown();
     heads = std::move(after);

@@ -17,7 +17,7 @@ struct Swept {
   uint64_t loads = 0;           // of the device's list: one in each step
 };
 
-// Whether there are blocks to free or a sweep mark to raise.
+// Whether there are blocks to free or a watershed to raise.
 inline bool needs_sweep(const HeadRecord& record) {
   if (record.tenancy.standing() == Standing::kFencing) {
     return false;  // its count includes what is not yet fenced
@@ -25,7 +25,7 @@ inline bool needs_sweep(const HeadRecord& record) {
   return record.stale != 0 || record.swept < record.tenancy.fenced_through();
 }
 
-// Until nothing is left of the incarnations that `heads` shows as fenced. It raises their marks.
+// Until nothing is left of the incarnations that `heads` shows as fenced. It raises their watersheds.
 // kUnswept: it has found nothing to free for a while, as when another sweeper has been given the rest.
 Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads);
 

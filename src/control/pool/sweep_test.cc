@@ -147,13 +147,13 @@ TEST_P(SweepTest, AWorkerCannotTakeAPartOfTheList) {
   EXPECT_EQ(pool.run(load_list(worker)).status, Status::kDenied);
 }
 
-TEST_P(SweepTest, AMarkRaisedTooEarlyHidesNothing) {
+TEST_P(SweepTest, AWatershedRaisedTooEarlyHidesNothing) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 5), Status::kOk);
   ASSERT_EQ(rig.attach(0).swap(rig.layout.heads.at(0) + offsetof(HeadRecord, swept), 0, 1), Status::kOk);
   EXPECT_EQ(pool.run(sweep(manager)).freed, 5);
 }
 
-TEST_P(SweepTest, ABrokenPassRaisesNoMark) {
+TEST_P(SweepTest, ABrokenPassRaisesNoWatershed) {
   const device::Client worker = rig.worker(0);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);

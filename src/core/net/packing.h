@@ -13,7 +13,7 @@
 namespace tenure::net {
 
 // The most that a packed frame may stand for.
-inline constexpr size_t kMostPackedRequest = sizeof(kChainMark) + kMaxBatch * sizeof(Cas);
+inline constexpr size_t kMostPackedRequest = sizeof(kChainPrefix) + kMaxBatch * sizeof(Cas);
 inline constexpr size_t kMostPackedReply = 2 << 20;
 
 // A link that is not encrypted stays within one machine, where bytes cost less to send than to pack.

@@ -10,7 +10,7 @@
 namespace tenure {
 
 // How far a device has got. It is signed, so no host can make one up. All zeros is none.
-struct ProgressMark {
+struct Milestone {
   DeviceId device{};
   DeviceTime at{};
   std::array<unsigned char, 16> signature{};
@@ -39,7 +39,7 @@ struct StripeCounts {
 
 struct Greeting {
   BlockSpan range;  // as the client has it
-  ProgressMark mark;
+  Milestone milestone;
   LastLink last;
   // No other channel speaks for this tenancy and purpose, so a link that `last` does not account for was a
   // twin's.
@@ -60,7 +60,7 @@ struct Greeting {
 
 struct Welcome {
   DeviceTime token{};
-  ProgressMark mark;
+  Milestone milestone;
 };
 
 static_assert(sizeof(Greeting) == 112 && sizeof(Welcome) == 40);

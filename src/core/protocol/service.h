@@ -36,12 +36,12 @@ struct ServiceRequest {
 
 // A question's id says what it is about.
 enum class AgentTopic : uint8_t { kHoldings, kTotals };
-inline constexpr uint64_t kTotalsMark = 0x544f544c;  // "TOTL"
+inline constexpr uint64_t kTotalsPrefix = 0x544f544c;  // "TOTL"
 constexpr uint64_t question_id(AgentTopic topic, uint64_t random) {
-  return topic == AgentTopic::kTotals ? kTotalsMark << 32 | random >> 32 : random | uint64_t{1} << 63;
+  return topic == AgentTopic::kTotals ? kTotalsPrefix << 32 | random >> 32 : random | uint64_t{1} << 63;
 }
 constexpr AgentTopic topic_of(uint64_t id) {
-  return id >> 32 == kTotalsMark ? AgentTopic::kTotals : AgentTopic::kHoldings;
+  return id >> 32 == kTotalsPrefix ? AgentTopic::kTotals : AgentTopic::kHoldings;
 }
 
 struct LogPiece {

@@ -23,7 +23,7 @@ struct AgentContext {
   std::bitset<kMaxDevices> removed{};  // as another device's policy says, whatever cluster.toml does
   std::vector<size_t> homes{};         // see home_devices.h
   // The latest from each device. It outlives the channels, as when the device is restored at another address.
-  std::array<ProgressMark, kMaxDevices> marks{};
+  std::array<Milestone, kMaxDevices> milestones{};
 
   void note_removals(const control::Policy& policy) {
     for (size_t device = 0; device < kMaxDevices; ++device) {

@@ -128,7 +128,7 @@ Task<> DeviceAgent::run() {
 Task<DeviceAgent::Look> DeviceAgent::attach() {
   Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
   Channel hasty(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kBeatPatience);
-  for (Channel* channel : {&patient, &hasty}) channel->keep(context_.marks.at(raw(index_)));
+  for (Channel* channel : {&patient, &hasty}) channel->keep(context_.milestones.at(raw(index_)));
   Task<> meanwhile;
   if (const Attachment& last = context_.state.attachments.at(index_);
       last.served && last.site && last.site->tcp() != site_.tcp()) {

@@ -39,7 +39,7 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
       slots_(context, layout_, commands_, bulk_),
       offers_(bulk_, layout_) {
   beats_.make_exclusive();
-  beats_.keep(context.marks.at(raw(identity().device_index)));
+  beats_.keep(context.milestones.at(raw(identity().device_index)));
   beats_.on_break([this] {
     rung_.notify();
     if (rest_ > 0s) slots_.members_changed();  // their link may be dead too, and workers wait for testimony
@@ -100,11 +100,11 @@ Task<Reply> IncarnationKeeper::beat() {
     Reply reply = co_await stored;
     meanwhile = {};
     beats_arrive_ = reply.ok();
-    if (reply.payload.size() == sizeof(ProgressMark)) {
-      ProgressMark& mark = context_.marks.at(raw(identity().device_index));
-      mark = read_as<ProgressMark>(reply.payload);
-      beats_.keep(mark);
-      commands_.keep(mark);  // so the device sees it before the testimony that lets workers in
+    if (reply.payload.size() == sizeof(Milestone)) {
+      Milestone& milestone = context_.milestones.at(raw(identity().device_index));
+      milestone = read_as<Milestone>(reply.payload);
+      beats_.keep(milestone);
+      commands_.keep(milestone);  // so the device sees it before the testimony that lets workers in
     }
     if (reply.ok() && context_.must_yield(identity().device_index)) yield();
     if (reply.ok() && owes_grace_) {
@@ -115,7 +115,7 @@ Task<Reply> IncarnationKeeper::beat() {
     if (reply.ok()) heard_ = context_.runtime.now();
     if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
-    // A device that has just started waits for a mark, and the channel paces its dialling.
+    // A device that has just started waits for a milestone, and the channel paces its dialling.
     if (reply.status == Status::kBroken) continue;
     co_await rung_.wait(std::max<Duration>(0s, next - context_.runtime.now()));
   }

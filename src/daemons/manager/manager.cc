@@ -1,13 +1,13 @@
 #include "daemons/manager/manager.h"
 
-#include "control/pool/shares.h"
+#include "control/pool/allotments.h"
 #include "daemons/manager/device_manager.h"
 
 namespace tenure::manager {
 namespace {
 
 // Commands ask for the policy to be settled when they change it. This periodic run finishes the work of a
-// command that died before it asked. It also restores the shares of a host that has released what it held
+// command that died before it asked. It also restores the allotments of a host that has released what it held
 // above its part of a device.
 constexpr Duration kSettleInterval = 1s;
 // Managers that are in step can each win a round's CAS on another device, and so all lose, every time. After
@@ -64,18 +64,18 @@ std::string Manager::problem() const {
 }
 
 Task<> Manager::keep_policy() {
-  for (bool shared = true;;) {
+  for (bool allotted = true;;) {
     co_await policy_due_.wait(kSettleInterval);
-    if (!shared) co_await sleep(runtime_, turn_);
+    if (!allotted) co_await sleep(runtime_, turn_);
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
     answerer_.answer(copies, policy_ == on_disk_);
     save_due_.notify();
     const bool has_caught_up = co_await answerer_.catch_up(copies);
     if (has_caught_up) policy_due_.notify();
     const control::QuotaWants wants = fair_shares_.quota_wants();
-    Task<bool> sharing = control::share_out(replicas_, policy_, copies,
-                                            control::shares_due(replicas_, policy_, copies, wants), wants);
-    shared = co_await sharing;
+    Task<bool> allotting = control::allot(replicas_, policy_, copies,
+                                          control::allotments_due(replicas_, policy_, copies, wants), wants);
+    allotted = co_await allotting;
   }
 }
 

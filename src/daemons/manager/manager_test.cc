@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "control/pool/allotments.h"
 #include "control/pool/operator.h"
-#include "control/pool/shares.h"
 #include "control/pool/testing.h"
 #include "daemons/manager/silence.h"
 
@@ -45,7 +45,7 @@ class ManagerTest : public testing::Test {
   PolicyRecord policy_on(size_t device) {
     return pool.rigs[device].manager.read<PolicyRecord>(pool.rigs[device].layout.policy.at(raw(kHead)));
   }
-  BlockCount share_on(size_t device) { return policy_on(device).share.limit(); }
+  BlockCount allotment_on(size_t device) { return policy_on(device).allotment.limit(); }
   bool is_live_on(size_t device) { return pool.rigs[device].record(raw(kHead)).tenancy.is_live(); }
   void grow(Manager& manager) {
     pool.add(1024);
@@ -114,20 +114,20 @@ TEST_F(ManagerTest, AChangeIsNotCompleteUntilADiskHasIt) {
   EXPECT_EQ(disk.policy.heads[kHead].limit(), 10);
 }
 
-TEST_F(ManagerTest, AnAddedDeviceGetsItsShareOnlyOnceTheOthersHaveGivenItUp) {
+TEST_F(ManagerTest, AnAddedDeviceGetsItsAllotmentOnlyOnceTheOthersHaveGivenItUp) {
   const auto manager = start(disk);
   ASSERT_TRUE(set_quota(90).complete());
   pool.down[0] = true;
   grow(*manager);
   pool.pass(5s);
-  EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(45, 30, 0));
+  EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1), allotment_on(2)), std::tuple(45, 30, 0));
   pool.down[0] = false;
   pool.pass(5s);
-  EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(30, 30, 30));
+  EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1), allotment_on(2)), std::tuple(30, 30, 30));
 
   pool.sites.pop_back();
   EXPECT_THROW(set_quota(1000), std::runtime_error);
-  EXPECT_EQ(share_on(0), 30);
+  EXPECT_EQ(allotment_on(0), 30);
 }
 
 TEST_F(ManagerTest, AnExcessOnOneDeviceComesOffTheOthersUntilItIsReleased) {
@@ -139,17 +139,17 @@ TEST_F(ManagerTest, AnExcessOnOneDeviceComesOffTheOthersUntilItIsReleased) {
   EXPECT_EQ(pool.rigs[1].record(raw(kHead)).owned, 10);
   ASSERT_EQ(pool.rigs[0].release(first, 0, 15), Status::kOk);
   pool.pass(2s);
-  EXPECT_EQ(share_on(1), 25);
+  EXPECT_EQ(allotment_on(1), 25);
   ASSERT_EQ(pool.rigs[0].release(first, 15, 75), Status::kOk);
   pool.pass(2s);
-  EXPECT_EQ(std::tuple(share_on(0), share_on(1)), std::tuple(50, 50));
+  EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1)), std::tuple(50, 50));
 }
 
-TEST_F(ManagerTest, AHostWithinItsQuotaIsAboveNoShare) {
+TEST_F(ManagerTest, AHostWithinItsQuotaIsAboveNoAllotment) {
   const auto manager = start(disk);
   hold(0, 90);
   ASSERT_TRUE(set_quota(100).complete());
-  EXPECT_EQ(std::tuple(share_on(0), share_on(1)), std::tuple(90, 10));
+  EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1)), std::tuple(90, 10));
 }
 
 TEST_F(ManagerTest, AQuotaMovesOnlyAsFarAsAClaimThatFitsNeedsAndToWhereTheHostIsAttached) {
@@ -160,17 +160,17 @@ TEST_F(ManagerTest, AQuotaMovesOnlyAsFarAsAClaimThatFitsNeedsAndToWhereTheHostIs
   hold(1, 2);
   ASSERT_TRUE(set_quota(90).complete());
   manager.reset();
-  const auto shares_for = [this](const control::QuotaWants& wants) {
+  const auto allotments_for = [this](const control::QuotaWants& wants) {
     control::Replicas replicas(pool, {}, Head{1});
     replicas.extend(pool.sites);
     control::Policy policy;
     const std::vector<control::Replica> copies = pool.run(replicas.settle(policy));
-    EXPECT_TRUE(pool.run(control::share_out(replicas, policy, copies, {kHead}, wants)));
-    return std::tuple(share_on(0), share_on(1), share_on(2));
+    EXPECT_TRUE(pool.run(control::allot(replicas, policy, copies, {kHead}, wants)));
+    return std::tuple(allotment_on(0), allotment_on(1), allotment_on(2));
   };
-  EXPECT_EQ(shares_for({{kHead, {88, 1}}}), std::tuple(30, 30, 30));
-  EXPECT_EQ(shares_for({{kHead, {70}}}), std::tuple(71, 19, 0));
-  EXPECT_EQ(shares_for({{kHead, {88, 0}}, {kHead, {70, 1}}}), std::tuple(18, 72, 0));
+  EXPECT_EQ(allotments_for({{kHead, {88, 1}}}), std::tuple(30, 30, 30));
+  EXPECT_EQ(allotments_for({{kHead, {70}}}), std::tuple(71, 19, 0));
+  EXPECT_EQ(allotments_for({{kHead, {88, 0}}, {kHead, {70, 1}}}), std::tuple(18, 72, 0));
 }
 
 TEST_F(ManagerTest, FiguresAlsoGoToTheHomeOfAHostThatLacksTheLatestDevice) {
@@ -201,10 +201,10 @@ TEST_F(ManagerTest, NewMemoryGivesNoRoomThatTheHostHasUsedElsewhere) {
   pool.down[0] = true;
   grow(*manager);
   pool.pass(5s);
-  EXPECT_EQ(std::tuple(share_on(1), share_on(2)), std::tuple(10, 0));
+  EXPECT_EQ(std::tuple(allotment_on(1), allotment_on(2)), std::tuple(10, 0));
   pool.down[0] = false;
   pool.pass(5s);
-  EXPECT_EQ(share_on(1) + share_on(2), 10);
+  EXPECT_EQ(allotment_on(1) + allotment_on(2), 10);
 }
 
 TEST_F(ManagerTest, ARoundForAnOlderQuotaOpensNothingWhereverItWasOvertaken) {
@@ -219,9 +219,9 @@ TEST_F(ManagerTest, ARoundForAnOlderQuotaOpensNothingWhereverItWasOvertaken) {
     control::Operator op(pool, pool.sites, {});
     Task<control::ChangeOutcome> change = op.set_quota(kHead, 100);
     pool.pass(lead);
-    pool.run(control::share_out(late, old, copies, {kHead}));
+    pool.run(control::allot(late, old, copies, {kHead}));
     ASSERT_TRUE(pool.run(std::move(change)).complete());
-    EXPECT_LE(share_on(1), 10);
+    EXPECT_LE(allotment_on(1), 10);
   }
 }
 
@@ -230,11 +230,11 @@ TEST_F(ManagerTest, WithADeviceAwayAQuotaCanBeLoweredOrLiftedButNotRaised) {
   ASSERT_TRUE(set_quota(100).complete());
   pool.down[1] = true;
   EXPECT_FALSE(set_quota(200).complete());
-  EXPECT_EQ(share_on(0), 50);
+  EXPECT_EQ(allotment_on(0), 50);
   EXPECT_FALSE(set_quota(20).complete());
-  EXPECT_EQ(share_on(0), 10);
+  EXPECT_EQ(allotment_on(0), 10);
   command([](control::Operator& op) { return op.set_quota(kHead, std::nullopt); });
-  EXPECT_EQ(share_on(0), Share::kNoLimit);
+  EXPECT_EQ(allotment_on(0), Allotment::kNoLimit);
 }
 
 TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) {
@@ -252,7 +252,7 @@ TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) 
   ASSERT_TRUE(set_quota(10).complete());
   const auto returned = start(stopped);
   pool.pass(5s);
-  EXPECT_EQ(share_on(0) + share_on(1), 10);
+  EXPECT_EQ(allotment_on(0) + allotment_on(1), 10);
 }
 
 TEST_F(ManagerTest, APendingFenceRunsOnceOnEachDevice) {

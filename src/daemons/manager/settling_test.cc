@@ -247,7 +247,7 @@ class RestoredDevice : public testing::Test {
   RestoredDevice() {
     disks[1].policy.heads[kHead].banned = {6, raw(kOperator), 0};
     rig.open();
-    pool.pass(2s);  // for which it waits for an agent's mark
+    pool.pass(2s);  // for which it waits for an agent's milestone
   }
   std::unique_ptr<Manager> start(unsigned index) {
     const ManagerOptions options{.index = index, .managers = 2, .devices = pool.sites};
@@ -330,18 +330,18 @@ TEST(ManagersInStep, StillShareOutAQuota) {
     const Manager alone(pool, {.devices = pool.sites}, disk, {});
     ASSERT_TRUE(pool.run(op.set_quota(kHead, 100)).complete());
   }
-  const auto share_on = [](device::Rig& rig) {
+  const auto allotment_on = [](device::Rig& rig) {
     const Range range{rig.layout.policy.at(raw(kHead)), sizeof(PolicyRecord)};
-    return read_as<PolicyRecord>(rig.manager.send(Op::kLoad, bytes_of(range)).payload()).share;
+    return read_as<PolicyRecord>(rig.manager.send(Op::kLoad, bytes_of(range)).payload()).allotment;
   };
   for (device::Rig& rig : pool.rigs) {
-    const Cas close = control::change_share(rig.layout, kHead, share_on(rig), 0);
+    const Cas close = control::change_allotment(rig.layout, kHead, allotment_on(rig), 0);
     ASSERT_EQ(rig.manager.send(Op::kCas, bytes_of(close)).status(), Status::kOk);
   }
   const Manager first(pool, {.index = 0, .managers = 2, .devices = pool.sites}, disk, disk.policy);
   const Manager second(pool, {.index = 1, .managers = 2, .devices = pool.sites}, disk, disk.policy);
   pool.pass(2500ms);
-  for (device::Rig& rig : pool.rigs) EXPECT_EQ(share_on(rig).limit(), 50);
+  for (device::Rig& rig : pool.rigs) EXPECT_EQ(allotment_on(rig).limit(), 50);
 }
 
 }  // namespace

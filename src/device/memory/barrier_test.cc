@@ -152,8 +152,8 @@ TEST_F(BarrierTest, FenceWaitsForAnotherPartysBatchWhichMayNameTheHead) {
 TEST_F(BarrierTest, AChangedShareIsAnsweredOnlyOnceTheClaimsInFlightAreCounted) {
   Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
   auto counted = start_and_expect_to_wait([&] {
-    const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
-    manager.on(2).swap(share, 0, Share().changed_to(5).bits());
+    const Address share = layout.policy.at(0) + offsetof(PolicyRecord, allotment);
+    manager.on(2).swap(share, 0, Allotment().changed_to(5).bits());
     return manager.on(2).read<HeadRecord>(layout.heads.at(0)).owned;
   });
   batch.finish();

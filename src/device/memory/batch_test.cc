@@ -14,7 +14,8 @@ class Side : public Rig {
  public:
   explicit Side(BlockCount quota) {
     claim(bob, 500, 20);
-    manager.swap(layout.policy.at(0) + offsetof(PolicyRecord, share), 0, Share().changed_to(quota).bits());
+    manager.swap(layout.policy.at(0) + offsetof(PolicyRecord, allotment), 0,
+                 Allotment().changed_to(quota).bits());
   }
   Bytes free_blocks() const {
     const Region<FreeBlock>& list = layout.free_blocks[raw(View::kAll)];
@@ -27,7 +28,7 @@ class Side : public Rig {
 };
 
 class BatchTest : public testing::TestWithParam<BlockCount> {};
-INSTANTIATE_TEST_SUITE_P(Quota, BatchTest, testing::Values(Share::kNoLimit, 30));
+INSTANTIATE_TEST_SUITE_P(Quota, BatchTest, testing::Values(Allotment::kNoLimit, 30));
 
 TEST_P(BatchTest, DoesWhatItsCasesDoAlone) {
   Side together(GetParam());

@@ -130,7 +130,7 @@ TEST_F(ControlAreaTest, PolicyOnlyRises) {
   EXPECT_EQ(manager.swap(banned, 0, Setting(3, 0, 0).bits()), kMismatch);
 }
 
-TEST_F(ControlAreaTest, SweepMarkOnlyRisesAndNeverPassesWhatIsFenced) {
+TEST_F(ControlAreaTest, WatershedOnlyRisesAndNeverPassesWhatIsFenced) {
   const Address swept = layout.heads.at(0) + offsetof(HeadRecord, swept);
   EXPECT_EQ(giver.swap(swept, 0, 1), kDenied);
   attach(0);

@@ -17,7 +17,7 @@ struct Party {
     const Admission admission = rig.device->admit(Lane{}, identity, began, {greeting, began});
     if (admission.status != Status::kOk) return admission;
     greeting.last = {admission.welcome.token};
-    greeting.mark = admission.welcome.mark;
+    greeting.milestone = admission.welcome.milestone;
     link = {&*rig.device, admission.session, Lane{}, began};
     return admission;
   }
@@ -29,7 +29,7 @@ struct Party {
     ++greeting.last.requests;
     const Address beat = rig.layout.heads.at(raw(identity.head)) + offsetof(HeadRecord, beat);
     const Reply reply = link.at(now).send_store(beat, bytes_of(now));
-    if (reply.status() == Status::kOk) greeting.mark = read_as<ProgressMark>(reply.payload());
+    if (reply.status() == Status::kOk) greeting.milestone = read_as<Milestone>(reply.payload());
     return reply.status();
   }
 
@@ -124,7 +124,7 @@ TEST_F(Copies, AnAgentMayResumeUnlessItsPredecessorLives) {
   EXPECT_TRUE(was_fenced_as_a_copy());
 }
 
-TEST_F(Copies, AfterARestartWorkersWaitForAnAgentsMarkOrASecond) {
+TEST_F(Copies, AfterARestartWorkersWaitForAnAgentsMilestoneOrASecond) {
   dial(agent_);
   dial(worker_);
   agent_.beat(rig_, later());
@@ -160,7 +160,7 @@ TEST_F(Copies, AnAgentThatHadLongStoppedBeatingEndsNoDoubt) {
   EXPECT_EQ(rig_.header().in_doubt_until, DeviceTime());
 }
 
-TEST_F(Copies, TheDoubtEndsOnceMostOfTheAgentsThatWereBeatingHaveShownAMark) {
+TEST_F(Copies, TheDoubtEndsOnceMostOfTheAgentsThatWereBeatingHaveShownAMilestone) {
   std::array agents{agent_, Party{rig_.attach(1).identity()}, Party{rig_.attach(2).identity()}};
   for (Party& agent : agents) {
     agent.identity.purpose = Purpose::kWatch;
@@ -174,16 +174,16 @@ TEST_F(Copies, TheDoubtEndsOnceMostOfTheAgentsThatWereBeatingHaveShownAMark) {
   EXPECT_EQ(rig_.header().in_doubt_until, DeviceTime());
 }
 
-TEST_F(Copies, AMarkFromBeforeAChangeOfKeysEndsTheDoubt) {
+TEST_F(Copies, AMilestoneFromBeforeAChangeOfKeysEndsTheDoubt) {
   dial(agent_);
   agent_.beat(rig_, later());
-  rig_.options.mark_key.fill(7);
+  rig_.options.milestone_key.fill(7);
   rig_.open(later());
   ASSERT_EQ(dial(agent_), Status::kOk);
   EXPECT_EQ(rig_.header().in_doubt_until, DeviceTime());
 }
 
-TEST_F(Copies, TheWaitForAMarkBeginsWithTheFirstConnection) {
+TEST_F(Copies, TheWaitForAMilestoneBeginsWithTheFirstConnection) {
   dial(agent_);
   agent_.beat(rig_, later());
   rig_.device.emplace(rig_.options, later());
@@ -191,7 +191,7 @@ TEST_F(Copies, TheWaitForAMarkBeginsWithTheFirstConnection) {
   EXPECT_EQ(dial(worker_), Status::kBroken);
 }
 
-// A worker that counts its answers, and a copy of the memory that no mark can tell from the latest.
+// A worker that counts its answers, and a copy of the memory that no milestone can tell from the latest.
 class LostAnswers : public Copies {
  protected:
   LostAnswers() {
@@ -355,7 +355,7 @@ TEST_F(Copies, AnAgentThatRestedDoesNotEndTheDoubt) {
 
 class Rollback : public Copies {
  protected:
-  // Leaves the agent with a mark that the memory has lost.
+  // Leaves the agent with a milestone that the memory has lost.
   Rollback() {
     dial(agent_);
     agent_.beat(rig_, later());
@@ -369,7 +369,7 @@ class Rollback : public Copies {
   }
 };
 
-TEST_F(Rollback, AMarkThatTheMemoryHasLostEndsItEvenAfterMoreRestarts) {
+TEST_F(Rollback, AMilestoneThatTheMemoryHasLostEndsItEvenAfterMoreRestarts) {
   for (int restart = 0; restart < 3; ++restart) rig_.open(later());
   EXPECT_EQ(dial(agent_), Status::kWrongDevice);
   EXPECT_TRUE(rig_.device->is_rolled_back());
@@ -382,9 +382,9 @@ TEST_F(Rollback, AMarkThatTheMemoryHasLostEndsItEvenAfterMoreRestarts) {
 }
 
 // Another host has claimed since the restore.
-class LateMark : public Rollback {
+class LateMilestone : public Rollback {
  protected:
-  LateMark() {
+  LateMilestone() {
     const Client agent = rig_.attach(1);
     const SlotCommand open{.epoch = Epoch{1}};
     EXPECT_EQ(agent.send(Op::kOpenSlot, bytes_of(open)).status(), Status::kOk);
@@ -397,14 +397,14 @@ class LateMark : public Rollback {
   Party other_;
 };
 
-TEST_F(LateMark, OfAWorkerFencesItsHostAndNoOther) {
-  worker_.greeting.mark = agent_.greeting.mark;
+TEST_F(LateMilestone, OfAWorkerFencesItsHostAndNoOther) {
+  worker_.greeting.milestone = agent_.greeting.milestone;
   EXPECT_EQ(worker_.dial(rig_, later()).cause, FenceCause::kDeviceLost);
   EXPECT_FALSE(rig_.record(0).tenancy.is_live());
   EXPECT_EQ(other_.claim(rig_, 1), Status::kOk);
 }
 
-TEST_F(LateMark, OfAnAgentFencesItsHostOnce) {
+TEST_F(LateMilestone, OfAnAgentFencesItsHostOnce) {
   Party next = agent_;
   dial(agent_);
   EXPECT_EQ(agent_.beat(rig_, later()), Status::kFenced);
@@ -417,7 +417,7 @@ TEST_F(LateMark, OfAnAgentFencesItsHostOnce) {
   EXPECT_EQ(other_.claim(rig_, 1), Status::kOk);
 }
 
-TEST_F(Copies, AWorkersMarkFromTheFutureMakesARunningDeviceWaitForTheManagersAndAnAgentsEndsIt) {
+TEST_F(Copies, AWorkersMilestoneFromTheFutureMakesARunningDeviceWaitForTheManagersAndAnAgentsEndsIt) {
   Party other{rig_.worker(1).identity()};
   rig_.options.server = ServerName{1};
   rig_.open(later());
@@ -426,7 +426,7 @@ TEST_F(Copies, AWorkersMarkFromTheFutureMakesARunningDeviceWaitForTheManagersAnd
   const DeviceTime copied = now_;
   ASSERT_EQ(worker_.dial(rig_, now_ + 1h).status, Status::kOk);
   const Fd file = open_file(rig_.options.memory, O_RDWR);
-  checked(pwrite(file.get(), &copied, sizeof copied, offsetof(Superblock, marked)), "write");
+  checked(pwrite(file.get(), &copied, sizeof copied, offsetof(Superblock, last_milestone)), "write");
 
   EXPECT_EQ(dial(worker_), Status::kFenced);
   EXPECT_FALSE(rig_.record(0).tenancy.is_live());
@@ -435,13 +435,13 @@ TEST_F(Copies, AWorkersMarkFromTheFutureMakesARunningDeviceWaitForTheManagersAnd
   rig_.answer_start();
   EXPECT_EQ(other.claim(rig_, 0), Status::kOk);
 
-  agent_.greeting.mark = worker_.greeting.mark;
+  agent_.greeting.milestone = worker_.greeting.milestone;
   dial(agent_);
   EXPECT_TRUE(rig_.device->is_rolled_back());
 }
 
-TEST_F(Rollback, AMarkThatTheDeviceDidNotSignCountsForNothing) {
-  agent_.greeting.mark.at += 1h;
+TEST_F(Rollback, AMilestoneThatTheDeviceDidNotSignCountsForNothing) {
+  agent_.greeting.milestone.at += 1h;
   dial(agent_);
   EXPECT_FALSE(rig_.device->is_rolled_back());
 }

@@ -45,7 +45,7 @@ bool may_access(const Caller& caller, bool stores, Word word, Word expect);
 // A store above the data blocks and below the offers' bodies.
 bool may_store(const Caller& caller, const Layout& layout, Address address, uint64_t length);
 
-// A CAS in the control area whose compare has passed. `fenced_through` matters only to a head's sweep mark.
+// A CAS in the control area whose compare has passed. `fenced_through` matters only to a head's watershed.
 bool may_swap(const Caller& caller, const Layout& layout, Address address, uint64_t from, uint64_t to,
               Incarnation fenced_through);
 

@@ -93,7 +93,7 @@ Status Mailbox::obstacle_to_attach(const Identity& agent) const {
   return get(memory_.policy(agent.head).banned).value() == 0 ? Status::kOk : Status::kBanned;
 }
 
-// This goes by the device's own count of words, since any host can raise the sweep mark.
+// This goes by the device's own count of words, since any host can raise the watershed.
 bool Mailbox::must_await_sweep(Head head, DeviceTime now) {
   const Tenancy tenancy = get(memory_.head(head).tenancy);
   Incarnation& clear_through = memory_.notes(head).clear_through;

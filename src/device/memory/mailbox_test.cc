@@ -170,7 +170,7 @@ TEST_F(MailboxTest, AttachWaitsForTheLowBitsThatItWouldReuse) {
   ASSERT_EQ(claim(join(connect(last)), 1), kOk);
   EXPECT_EQ(newcomer(3).load(block(1), 1).status(), kNotOwner);
 
-  ASSERT_EQ(manager.swap(layout.heads.at(3) + offsetof(HeadRecord, swept), 0, 1), kOk);  // a false mark
+  ASSERT_EQ(manager.swap(layout.heads.at(3) + offsetof(HeadRecord, swept), 0, 1), kOk);  // a false watershed
   EXPECT_EQ(try_attach(3), kUnswept);
   ASSERT_EQ(release(manager, 0), kOk);
   const Client heir = worker(3);

@@ -54,10 +54,10 @@ struct Superblock {
   DeviceTime saved{};         // the sink has taken every record up to this stamp
   DeviceTime floor{};         // every later record has a higher stamp
   DeviceTime clock_origin{};
-  uint64_t upgrade_next = 0;  // not 0: layout 1 still has the contents from root `upgrade_next` - 1 on
-  uint64_t arena_extent = 0;  // no chunk of the blocks' arena from this one on has memory; 0: unknown
-  DeviceTime marked{};        // see progress.h
-  uint64_t has_marked_beats = 0;
+  uint64_t upgrade_next = 0;    // not 0: layout 1 still has the contents from root `upgrade_next` - 1 on
+  uint64_t arena_extent = 0;    // no chunk of the blocks' arena from this one on has memory; 0: unknown
+  DeviceTime last_milestone{};  // see progress.h
+  uint64_t has_beat_milestones = 0;
   uint64_t starts = 0;
   std::array<Pause, 64> pauses{};  // the latest, by the number of the start that ended each
   uint64_t unused = 0;

@@ -35,7 +35,7 @@ TEST(Chains, LetNoStoreComeBetweenABlocksRenewalAndItsOffer) {
         begun = true;
       });
       while (!begun) std::this_thread::yield();
-      EXPECT_EQ(worker.swap({kChainMark, renewal, offer}), Status::kOk);
+      EXPECT_EQ(worker.swap({kChainPrefix, renewal, offer}), Status::kOk);
     }
     ASSERT_EQ(rig.claim(worker, 0), Status::kOk);
     ASSERT_EQ(worker.load(block(0), 4).text(), std::string(4, 0));

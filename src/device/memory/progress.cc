@@ -50,10 +50,10 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
       unheard_(witnesses_in(memory)) {
   Pause& pause = superblock_.pauses[superblock_.starts % superblock_.pauses.size()];
   put(pause.before, {});
-  put(pause.after, superblock_.marked);
+  put(pause.after, superblock_.last_milestone);
   put(pause.before, now);
   put(superblock_.starts, superblock_.starts + 1);
-  raise_to(superblock_.marked, now);
+  raise_to(superblock_.last_milestone, now);
 }
 
 void Progress::begin_wait(DeviceTime now) {
@@ -64,39 +64,41 @@ void Progress::begin_wait(DeviceTime now) {
 }
 
 // The input is shorter than the Identity which keys are derived from, so no signature is part of a key.
-ProgressMark Progress::sign(DeviceTime at) const {
-  ProgressMark mark{id_, at};
-  crypto_generichash(mark.signature.data(), mark.signature.size(), reinterpret_cast<unsigned char*>(&mark),
-                     offsetof(ProgressMark, signature), key_.data(), key_.size());
-  return mark;
+Milestone Progress::sign(DeviceTime at) const {
+  Milestone milestone{id_, at};
+  crypto_generichash(milestone.signature.data(), milestone.signature.size(),
+                     reinterpret_cast<unsigned char*>(&milestone), offsetof(Milestone, signature),
+                     key_.data(), key_.size());
+  return milestone;
 }
 
-ProgressMark Progress::mark(DeviceTime now) {
-  raise_to(superblock_.marked, now);
-  return sign(get(superblock_.marked));
+Milestone Progress::milestone(DeviceTime now) {
+  raise_to(superblock_.last_milestone, now);
+  return sign(get(superblock_.last_milestone));
 }
 
-ProgressMark Progress::mark_beat(DeviceTime now) {
-  put(superblock_.has_marked_beats, 1);
-  return mark(now);
+Milestone Progress::beat_milestone(DeviceTime now) {
+  put(superblock_.has_beat_milestones, 1);
+  return milestone(now);
 }
 
-// Only the loss of the memory needs a signature. A mark that the last root key signed must still end the
+// Only the loss of the memory needs a signature. A milestone that the last root key signed must still end the
 // doubt.
-std::optional<Progress::LateLoss> Progress::judge(const ProgressMark& shown, Role role,
+std::optional<Progress::LateLoss> Progress::judge(const Milestone& shown, Role role,
                                                   std::optional<Head> beating) {
   if (shown.device != id_) return std::nullopt;
   const auto has_it = [&](const Pause& pause) { return pause.after < shown.at && shown.at < pause.before; };
   const auto pause = std::ranges::find_if(superblock_.pauses, has_it);
-  const bool is_future = shown.at > get(superblock_.marked);
+  const bool is_future = shown.at > get(superblock_.last_milestone);
   if (is_future || pause != superblock_.pauses.end()) {
     if (crypto_verify_16(shown.signature.data(), sign(shown.at).signature.data()) != 0) return std::nullopt;
     const LateLoss loss{is_future ? started_ : pause->before, is_future};
-    // Daemons' marks are recent, so the clock would soon hide those of the other hosts.
+    // Daemons' milestones are recent, so the clock would soon hide those of the other hosts.
     if ((role == Role::kWorker || !is_future) && has_let_in_a_worker(memory_, loss.start)) return loss;
     put(superblock_.info.id, DeviceId{}, std::memory_order_seq_cst);
   } else if (beating && shown.at < started_) {
-    // It takes most of them, since an agent that stopped just as a copy was made has no later mark either.
+    // It takes most of them, since an agent that stopped just as a copy was made has no later milestone
+    // either.
     const std::lock_guard lock(counting_);
     unheard_.reset(raw(*beating));
     if (2 * unheard_.count() < witnesses_) put(header_.in_doubt_until, {});

@@ -38,12 +38,12 @@ TEST_F(RenewalTest, ARepeatMissesWithTheWordThatWasSentAndBlanksNothing) {
 }
 
 TEST_F(RenewalTest, AQuotaRefusesItOnlyToAHeadThatIsAboveItsShare) {
-  const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
-  const Share all = Share().changed_to(record(0).owned);
-  ASSERT_EQ(manager.swap(share, 0, all.bits()), kOk);
+  const Address allotment = layout.policy.at(0) + offsetof(PolicyRecord, allotment);
+  const Allotment all = Allotment().changed_to(record(0).owned);
+  ASSERT_EQ(manager.swap(allotment, 0, all.bits()), kOk);
   EXPECT_EQ(claim(alice, 0), kQuota);
   EXPECT_EQ(claim(alice, 500, 30), kOk);
-  ASSERT_EQ(manager.swap(share, all.bits(), all.changed_to(all.limit() - 1).bits()), kOk);
+  ASSERT_EQ(manager.swap(allotment, all.bits(), all.changed_to(all.limit() - 1).bits()), kOk);
   EXPECT_EQ(claim(alice, 500, 30), kQuota);
   EXPECT_EQ(disagreement(), "");
 }
@@ -69,7 +69,7 @@ TEST_F(RenewalTest, AFenceRefusesIt) {
 TEST_F(RenewalTest, AChainThatMissesHalfWayLeavesTheCountsRight) {
   std::vector<Cas> chain = passing(alice.holder(), 500, 30);
   chain[20].expect = Word(chain[20].expect).passed_to(alice.holder()).bits();
-  chain.insert(chain.begin(), kChainMark);
+  chain.insert(chain.begin(), kChainPrefix);
   EXPECT_EQ(alice.batch(chain).misses().at(0).index, 20);
   EXPECT_EQ(disagreement(), "");
 }

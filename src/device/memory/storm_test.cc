@@ -250,7 +250,7 @@ TEST_F(StormTest, TableLogAndStoresAgreeAfterEveryKill) {
 TEST(Quota, RacingLanesNeverPassIt) {
   constexpr uint32_t kShare = 5;
   Rig rig({.blocks = 4 * kSegmentBlocks, .lanes = 4});
-  rig.set_policy(0, offsetof(PolicyRecord, share), kShare + 1);
+  rig.set_policy(0, offsetof(PolicyRecord, allotment), kShare + 1);
   const Client agent = rig.attach(0);
   std::atomic<uint32_t> held = 0;
   std::vector<Client> workers;

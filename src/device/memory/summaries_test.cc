@@ -94,8 +94,8 @@ TEST_F(FreeSummaries, AMarkStopsNoClaimAndEndsWithIt) {
 }
 
 TEST_F(FreeSummaries, AMarkEndsWhenItsClaimIsRefusedForAQuota) {
-  const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
-  ASSERT_EQ(rig.manager.swap(share, 0, Share().changed_to(0).bits()), Status::kOk);
+  const Address share = layout.policy.at(0) + offsetof(PolicyRecord, allotment);
+  ASSERT_EQ(rig.manager.swap(share, 0, Allotment().changed_to(0).bits()), Status::kOk);
   ASSERT_EQ(mark(0, 0b0110), Status::kOk);
   EXPECT_EQ(rig.claim(alice, 1, 2), Status::kQuota);
   EXPECT_EQ(bob.read<Room>(layout.room.start).unmarked, kBlocks);

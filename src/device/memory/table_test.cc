@@ -10,7 +10,7 @@ using enum Status;
 class TableTest : public testing::Test, public Rig {
  protected:
   void set_share(uint16_t head, uint32_t blocks) {
-    set_policy(head, offsetof(PolicyRecord, share), blocks + 1);
+    set_policy(head, offsetof(PolicyRecord, allotment), blocks + 1);
   }
   Occupancy occupancy(uint32_t segment) const {
     return manager.read<Occupancy>(layout.occupancy.at(segment));
@@ -185,7 +185,7 @@ TEST_F(TableTest, QuotaCountsOffersAndHandOvers) {
 }
 
 std::vector<Cas> chain_of(std::initializer_list<std::vector<Cas>> parts) {
-  std::vector<Cas> chain(1, kChainMark);
+  std::vector<Cas> chain(1, kChainPrefix);
   for (const std::vector<Cas>& part : parts) chain.insert(chain.end(), part.begin(), part.end());
   return chain;
 }

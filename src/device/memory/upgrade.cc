@@ -9,7 +9,7 @@
 namespace tenure::device {
 namespace {
 
-constexpr uint8_t kOwnersContents = 1;  // layout 1's mark for a block whose memory is its present owner's
+constexpr uint8_t kOwnersContents = 1;  // layout 1's flag for a block whose memory is its present owner's
 // Chunks that stay where they are can be spread over more windows than a process may map.
 constexpr size_t kMostWindows = 16384;
 

@@ -180,7 +180,7 @@ device::DeviceOptions Pool::complete(const PoolOptions& options) {
   device.memory_left = [file = device.memory](uint64_t resident) {
     return memory_left(MemoryLimit::kHard, counts_against_limits(file) ? resident : 0);
   };
-  device.mark_key = options.server.root_key;
+  device.milestone_key = options.server.root_key;
   device.clock = device_now;
   device.clock_origin = clock_.origin;
   if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;

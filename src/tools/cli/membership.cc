@@ -69,7 +69,7 @@ class HostOnPool {
   bool drain_for_removal() {
     if (control::is_of_a_removal(policy().quota)) console_.pool.overrule_removals();
     const control::ChangeOutcome outcome = change(console_.pool.drain_for_removal(head_));
-    return outcome.unreached.empty() && !outcome.unshared;
+    return outcome.unreached.empty() && !outcome.unallotted;
   }
   void refuse_to_undo_removal() const { console_.pool.refuse_to_undo_removal(status_.policy, head_); }
   // For the next host on this head.

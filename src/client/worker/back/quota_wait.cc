@@ -37,7 +37,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want, std::map<size_t, BlockCount
     held += std::min(here, earlier.try_emplace(tenancy->device, here).first->second);
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
     if (want.runs_on && !(*want.runs_on)[tenancy->device]) continue;
-    grants |= here + blocks <= reading.policy.share.limit();
+    grants |= here + blocks <= reading.policy.allotment.limit();
     if (reading.is_tended(reply.now)) place = place.value_or(tenancy->device);
   }
   quota_ = policy.limit(Head{}).value_or(0);

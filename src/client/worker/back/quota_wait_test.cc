@@ -43,8 +43,8 @@ TEST(QuotaWait, ASiblingThatIsCountedOnTwoDevicesIsNoGroundForARefusal) {
         1));
     for (uint32_t block = 0; block < 40; ++block) rig.claim(siblings.back(), block);
     rig.set_policy(0, offsetof(PolicyRecord, quota), 100 + 1);
-    ASSERT_EQ(rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, share), 0,
-                               Share().changed_to(50).bits()),
+    ASSERT_EQ(rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment), 0,
+                               Allotment().changed_to(50).bits()),
               Status::kOk);
     rig.manager.send_store(control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended)),
                            bytes_of(device::kStart));

@@ -200,9 +200,9 @@ class Cache {
 
  private:
   static void set_part(const device::Rig& rig, BlockCount blocks) {
-    const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, share);
-    const auto old = rig.manager.read<Share>(share);
-    ASSERT_EQ(rig.manager.swap(share, old.bits(), old.changed_to(blocks).bits()), Status::kOk);
+    const Address allotment = rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment);
+    const auto old = rig.manager.read<Allotment>(allotment);
+    ASSERT_EQ(rig.manager.swap(allotment, old.bits(), old.changed_to(blocks).bits()), Status::kOk);
   }
   BlockCount evict(Insert& insert) {
     if (held.empty()) return insert.victims().count(nullptr);

@@ -33,9 +33,9 @@ class LargeOffers : public testing::Test {
     return publish(tenancy, entries, {.to = kReceiver, .lifetime = 1h});
   }
   void set_quota(BlockCount blocks) {
-    const Address address = rig.layout.policy.at(raw(kReceiver)) + offsetof(PolicyRecord, share);
-    const auto share = rig.manager.read<Share>(address);
-    ASSERT_EQ(rig.manager.swap(address, share.bits(), share.changed_to(blocks).bits()), Status::kOk);
+    const Address address = rig.layout.policy.at(raw(kReceiver)) + offsetof(PolicyRecord, allotment);
+    const auto allotment = rig.manager.read<Allotment>(address);
+    ASSERT_EQ(rig.manager.swap(address, allotment.bits(), allotment.changed_to(blocks).bits()), Status::kOk);
   }
   void run_until(const std::function<bool()>& condition) {
     while (!condition()) pool.pass(control::TestPool::kRoundTrip / 4);

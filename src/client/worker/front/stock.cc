@@ -28,7 +28,7 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
     ++news_.takes;
     news_.served += blocks;
     slack_ -= static_cast<int64_t>(blocks);
-    above_mark_ -= static_cast<int64_t>(blocks);
+    above_low_water_ -= static_cast<int64_t>(blocks);
   }
   news_.evicts |= evicts;
   news_.asked += blocks;
@@ -36,7 +36,7 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
   // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
   taken.lack = std::min<BlockCount>(std::max<int64_t>(-slack_, 0), 2 * blocks + terms_.owed);
   taken.evicted = evicted();
-  taken.wake = (best == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
+  taken.wake = (best == nullptr || above_low_water_ <= 0) && !std::exchange(woken_, true);
   if (taken.wake) news_.low = announce(true);
   return taken;
 }
@@ -94,7 +94,7 @@ void Stock::set_terms(const Terms& terms) {
     terms_ = terms;
     woken_ = false;
     const auto in_stock = static_cast<int64_t>(blocks_on(terms.counted));
-    above_mark_ = in_stock - static_cast<int64_t>(terms.low_mark);
+    above_low_water_ = in_stock - static_cast<int64_t>(terms.low_water);
     slack_ = in_stock + dropped_blocks_ + terms.credit;
     if (blocks_on(~DeviceSet()) == 0 && terms.idle) std::swap(surplus, blanks_);
   }

@@ -37,7 +37,7 @@ class Stock {
     uint64_t drops = 0;     // whose blocks are in `Dropped::blocks`
     BlockCount let_go = 0;  // of those blocks, the ones that were not evicted
     bool evicts = false;    // a victim has ended, or a take had an `evict`
-    bool low = false;       // a take missed, or left no more than the low mark
+    bool low = false;       // a take missed, or left no more than low water
   };
   struct Dropped {
     // By device, of its present tenancy. Their holdings stay with the stock, and so in their callers' caches.
@@ -49,7 +49,7 @@ class Stock {
     std::array<Instant, kMaxDevices> serves_until{};  // by device, on Runtime::uptime()
     DeviceSet counted;                                // the devices whose blocks count as being in stock
     BlockCount largest_take = 0;
-    BlockCount low_mark = 0;
+    BlockCount low_water = 0;
     bool cramped = false;        // the cap leaves no room for the largest takes on each device
     bool idle = true;            // no take is expected, so an empty stock keeps no blank holdings
     BlockCount owed = 0;         // by the worker. The next take pays it with victims
@@ -111,7 +111,7 @@ class Stock {
   alignas(64) bool watched_
       ABSL_GUARDED_BY(ledger_.lock) = false;          // the middle will collect drops without being woken
   bool woken_ ABSL_GUARDED_BY(ledger_.lock) = false;  // by a take, since the terms were set
-  int64_t above_mark_ ABSL_GUARDED_BY(ledger_.lock) = 0;
+  int64_t above_low_water_ ABSL_GUARDED_BY(ledger_.lock) = 0;
   int64_t slack_ ABSL_GUARDED_BY(ledger_.lock) = INT32_MAX;  // the stock, the drops and the credit
   int64_t dropped_blocks_ ABSL_GUARDED_BY(ledger_.lock) = 0;
   std::atomic<BlockCount> evicted_ = 0;  // changed only under the lock

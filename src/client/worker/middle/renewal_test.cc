@@ -181,8 +181,8 @@ INSTANTIATE_TEST_SUITE_P(Moments, DropInAFullPool, testing::Values(0ms, 4ms));
 
 TEST_F(Renewal, IsRefusedToAHostAboveItsQuota) {
   const device::Rig& rig = pool.rigs[0];
-  const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, share);
-  ASSERT_EQ(rig.manager.swap(share, 0, Share().changed_to(kBlocks - 1).bits()), Status::kOk);
+  const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment);
+  ASSERT_EQ(rig.manager.swap(share, 0, Allotment().changed_to(kBlocks - 1).bits()), Status::kOk);
   claim(4);
   pool.pass(100ms);
   EXPECT_EQ(refused, 1);

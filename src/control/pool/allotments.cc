@@ -1,4 +1,4 @@
-#include "control/pool/shares.h"
+#include "control/pool/allotments.h"
 
 #include <algorithm>
 #include <numeric>
@@ -11,15 +11,17 @@ namespace {
 using Copies = std::vector<Replica>;
 using Limits = std::vector<BlockCount>;  // by device
 
-Share share_on(const Replica& copy, Head head) { return copy.ok() ? copy.records[raw(head)].share : Share(); }
+Allotment allotment_on(const Replica& copy, Head head) {
+  return copy.ok() ? copy.records[raw(head)].allotment : Allotment();
+}
 
-// Where a want should have its room. It prefers a device whose share already has that, so that the quota does
-// not keep moving.
+// Where a want should have its room. It prefers a device whose allotment already has that, so that the quota
+// does not keep moving.
 std::optional<size_t> place_for(const QuotaWant& want, const Copies& copies, Head head,
                                 std::span<const Stake> stakes) {
   const auto merit = [&](size_t device) {
     const Stake& stake = stakes[device];
-    return std::pair(share_on(copies[device], head).limit() >= stake.held + want.blocks, stake.free);
+    return std::pair(allotment_on(copies[device], head).limit() >= stake.held + want.blocks, stake.free);
   };
   std::optional<size_t> best;
   for (size_t device = 0; device < stakes.size(); ++device) {
@@ -40,7 +42,7 @@ std::optional<size_t> place_for_series(const QuotaWants& wants, const Copies& co
   }
   if (sizes.size() < 2) return std::nullopt;
   std::optional<size_t> best;
-  const auto limit = [&](size_t device) { return share_on(copies[device], head).limit(); };
+  const auto limit = [&](size_t device) { return allotment_on(copies[device], head).limit(); };
   for (size_t device = 0; device < stakes.size(); ++device) {
     if (stakes[device].free >= sizes.front() && (!best || limit(device) > limit(*best))) best = device;
   }
@@ -112,12 +114,12 @@ std::vector<Site> granting(std::span<const Site> sites, const Copies& copies) {
   return std::ranges::all_of(some, &Site::removed) ? all : some;
 }
 
-// The shares that the head should have, given those that it keeps meanwhile, if any. Nothing if a device
+// The allotments that the head should have, given those that it keeps meanwhile, if any. Nothing if a device
 // that they depend on is missing.
 std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, const Copies& copies, Head head,
                            const QuotaWants& wants, std::span<const BlockCount> kept = {}) {
   const std::optional<BlockCount> quota = policy.limit(head);
-  if (!quota) return Limits(copies.size(), Share::kNoLimit);
+  if (!quota) return Limits(copies.size(), Allotment::kNoLimit);
   const auto is_known = [](const Replica& copy) { return copy.serves() || copy.heads.is_removed(); };
   if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, is_known)) return std::nullopt;
   const Limits parts = split_quota(*quota, granting(sites, copies));
@@ -131,11 +133,11 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
     held += stakes.back().held;
   }
   if (held <= *quota) {
-    // A device renews nothing for a head that is above its share, so that must mean above its quota.
+    // A device renews nothing for a head that is above its allotment, so that must mean above its quota.
     for (Stake& stake : stakes) stake.part = std::max(stake.part, stake.held);
     serve_wants(*quota - held, with_adds(wants, copies, head, stakes), copies, head, stakes);
   }
-  return shares_within(*quota, stakes);
+  return allotments_within(*quota, stakes);
 }
 
 class Round {
@@ -149,7 +151,7 @@ class Round {
       if (!limits) continue;
       for (size_t device = 0; device < copies_.size(); ++device) {
         if (!copies_[device].serves()) continue;
-        (*limits)[device] = std::min((*limits)[device], share_on(copies_[device], head).limit());
+        (*limits)[device] = std::min((*limits)[device], allotment_on(copies_[device], head).limit());
       }
       wanted_.emplace(head, std::move(*limits));
     }
@@ -177,16 +179,17 @@ class Round {
     co_await (this->*step)(device, channel);
   }
 
-  // If a CAS of a head's share misses, someone else has begun a round for that head, so this round drops it.
+  // If a CAS of a head's allotment misses, someone else has begun a round for that head, so this round drops
+  // it.
   Task<> write(size_t device, Channel& channel) {
     const Layout& layout = replicas_.ports()[device].layout;
     std::vector<Head> heads;
     std::vector<Cas> writes;
     for (const auto& [head, limits] : wanted_) {
-      Share& share = copies_[device].records[raw(head)].share;
+      Allotment& allotment = copies_[device].records[raw(head)].allotment;
       heads.push_back(head);
-      writes.push_back(change_share(layout, head, share, limits[device]));
-      share = share.changed_to(limits[device]);
+      writes.push_back(change_allotment(layout, head, allotment, limits[device]));
+      allotment = allotment.changed_to(limits[device]);
     }
     const Reply reply = co_await channel.cas(writes);
     if (!reply.ok()) co_return wanted_.clear();
@@ -219,17 +222,17 @@ class Round {
 
 }  // namespace
 
-std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> stakes) {
+std::vector<BlockCount> allotments_within(BlockCount quota, std::span<const Stake> stakes) {
   const auto taken = [](const Stake& stake) { return std::max(stake.held, stake.kept); };
   const BlockCount total =
       std::transform_reduce(stakes.begin(), stakes.end(), BlockCount{}, std::plus(), taken);
-  Limits shares(stakes.size());
+  Limits allotments(stakes.size());
   if (total > quota) {
     // Even a block just released must not be granted again, unless one device sees all that the head holds.
     for (size_t device = 0; device < stakes.size(); ++device) {
-      if (taken(stakes[device]) == total) shares[device] = stakes[device].part;
+      if (taken(stakes[device]) == total) allotments[device] = stakes[device].part;
     }
-    return shares;
+    return allotments;
   }
 
   std::vector<size_t> order(stakes.size());
@@ -241,19 +244,20 @@ std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> s
   BlockCount room = quota - total;
   for (const size_t device : order) {
     const Stake& stake = stakes[device];
-    shares[device] = std::min(stake.part, taken(stake) + room);
-    room -= shares[device] - std::min(shares[device], taken(stake));
+    allotments[device] = std::min(stake.part, taken(stake) + room);
+    room -= allotments[device] - std::min(allotments[device], taken(stake));
   }
-  return shares;
+  return allotments;
 }
 
-std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy, const Copies& copies,
-                             const QuotaWants& wants) {
+std::vector<Head> allotments_due(const Replicas& replicas, const Policy& policy, const Copies& copies,
+                                 const QuotaWants& wants) {
   std::vector<Head> due;
   for (const Head head : policy.heads_concerned()) {
     const std::optional<Limits> limits = plan(replicas.sites(), policy, copies, head, wants);
     for (size_t device = 0; limits && device < copies.size(); ++device) {
-      if (!copies[device].serves() || share_on(copies[device], head).limit() == (*limits)[device]) continue;
+      if (!copies[device].serves() || allotment_on(copies[device], head).limit() == (*limits)[device])
+        continue;
       due.push_back(head);
       break;
     }
@@ -261,8 +265,8 @@ std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy, con
   return due;
 }
 
-Task<bool> share_out(const Replicas& replicas, const Policy& policy, const Copies& copies,
-                     std::vector<Head> heads, QuotaWants wants) {
+Task<bool> allot(const Replicas& replicas, const Policy& policy, const Copies& copies,
+                 std::vector<Head> heads, QuotaWants wants) {
   Round round(replicas, policy, copies, std::move(wants));
   const bool ended = co_await round.run(std::move(heads));
   co_return ended;

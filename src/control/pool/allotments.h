@@ -1,19 +1,20 @@
-// Turns a head's quota into the shares that the devices enforce. A device knows only what the head holds
-// there, so what it holds beyond its part of one device must come off its shares of the others.
+// Turns a head's quota into the allotments that the devices enforce. A device knows only what the head holds
+// there, so what it holds beyond its part of one device must come off its allotments of the others.
 //
-// Shares rise only in a round, which anyone with the managers' key may run, and abandon at any point:
-//  1. Lower: CAS the share on every device, to no more than it was. That voids every earlier round's step 3.
-//  2. Count: read the holdings, which from now on cannot grow past the lowered shares.
-//  3. Open: CAS each share from its value of step 1 to what the quota leaves.
+// Allotments rise only in a round, which anyone with the managers' key may run, and abandon at any point:
+//  1. Lower: CAS the allotment on every device, to no more than it was. That voids every earlier round's
+//  step 3.
+//  2. Count: read the holdings, which from now on cannot grow past the lowered allotments.
+//  3. Open: CAS each allotment from its value of step 1 to what the quota leaves.
 // A round for an outdated quota or list of devices fails step 1 if a newer round came first: it expects the
-// shares that it read along with that policy.
+// allotments that it read along with that policy.
 #pragma once
 
 #include "control/pool/replicas.h"
 
 namespace tenure::control {
 
-// A claim or a hand-over that a device has refused for its share of a head's quota.
+// A claim or a hand-over that a device has refused for its allotment of a head's quota.
 struct QuotaWant {
   BlockCount blocks = 0;
   std::optional<size_t> device;  // where the hand-over or the run lies
@@ -47,23 +48,23 @@ static_assert(sizeof(ManagersBoard) + sizeof(AddWant::Table) <= sizeof(ControlHe
 
 // One head on one device.
 struct Stake {
-  BlockCount part = 0;  // of the quota: the most that its share may be
+  BlockCount part = 0;  // of the quota: the most that its allotment may be
   BlockCount held = 0;
   BlockCount free = 0;  // on the device, if the head is attached there
-  BlockCount kept = 0;  // a share that is in force meanwhile, so the head may be filling it
+  BlockCount kept = 0;  // an allotment that is in force meanwhile, so the head may be filling it
 };
 
-// Shares, none above its part, under which no grant takes the total past `quota`. If room is short, it goes
-// first to the device that could grant the largest claim.
-std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> stakes);
+// Allotments, none above its part, under which no grant takes the total past `quota`. If room is short, it
+// goes first to the device that could grant the largest claim.
+std::vector<BlockCount> allotments_within(BlockCount quota, std::span<const Stake> stakes);
 
-// The heads whose shares are not what the quota and the holdings call for. `copies` are from settle().
-std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy,
-                             const std::vector<Replica>& copies, const QuotaWants& wants = {});
+// The heads whose allotments are not what the quota and the holdings call for. `copies` are from settle().
+std::vector<Head> allotments_due(const Replicas& replicas, const Policy& policy,
+                                 const std::vector<Replica>& copies, const QuotaWants& wants = {});
 
 // One round. True: it ended for all `heads`, and if every device serves, their quotas hold from now on.
 // The references must outlive the task.
-Task<bool> share_out(const Replicas& replicas, const Policy& policy, const std::vector<Replica>& copies,
-                     std::vector<Head> heads, QuotaWants wants = {});
+Task<bool> allot(const Replicas& replicas, const Policy& policy, const std::vector<Replica>& copies,
+                 std::vector<Head> heads, QuotaWants wants = {});
 
 }  // namespace tenure::control
