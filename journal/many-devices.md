@@ -28,7 +28,7 @@ Managers check a resting host's empty inbox every 256 s, not every 4. They still
 
 ## Measurements
 
-`many-devices/totals.py` made these, with two workers a host, on one machine that was very busy. Each is a single run, and the rows differ in code and fill, so only the first two pairs compare.
+An earlier form of `tests/links/many_devices.py` made these, with two workers a host, on one machine that was very busy. Each is a single run, and the rows differ in code and fill, so only the first two pairs compare.
 Slowed clocks inflate TCP's keepalives. No change was measured by itself, and 0.4.0 was not measured.
 
 | Code | Hosts × devices | Held | Clocks slowed | Packets/s | Mbit/s | Healthy hosts fenced |
@@ -46,6 +46,30 @@ Slowed clocks inflate TCP's keepalives. No change was measured by itself, and 0.
 workers follow the last free blocks as the pool fills. The rules against collapse should stop that, but were not run at this size.
 
 In that run a fifth of the agents were killed. They were fenced on all devices, and swept, 4.5 s later by the slowed clock, and the audit passed.
+
+## On a quiet machine
+
+`tests/links/many_devices.py 128x16x2 512x64x2` ran on a guest of 32 cores, with real clocks. Each row is one run. Packets and bytes are those of all devices, and cores those of all processes.
+
+| Code | Seconds measured | Hosts × devices | Held | Packets/s | Mbit/s | Cores | Devices' connections |
+|---|---|---|---|---|---|---|---|
+| With the rules of `e93da97d` | 8 to 16 | 128 × 16 | 98.0% | 26,800 | 56 | 1.6 | 11,400 |
+| | | 512 × 64 | 99.8% | 136,000 | 263 | 9.0 | 121,500 |
+| `c8271226` without the patch below | 15 to 45 | 512 × 64 | 99.8% | 138,200 | 268 | 9.3 | 133,200 |
+| With it | | 128 × 16 | 98.8% | 24,300 | 50 | 1.5 | 8,500 |
+| | | 512 × 64 | 99.8% | 138,800 | 273 | 10.2 | 77,400 |
+
+**The target is still missed:** 5.1 to 5.7 times the packets, 4.7 to 5.4 times the bytes, and 5.6 to 6.6 times the CPU. In each run a fifth of the agents were then killed. They were fenced everywhere and swept
+within 5.2 s, at most 1.2 s after each fence. No healthy host was fenced, and the audit passed. Only those promises were checked: the load's own ledger is not merged there.
+
+On 16 cores of a machine with a load average over 1,000, two runs fenced 75 and 12 healthy hosts. In the one that noted the times, that was while the agents started and the workers joined. An agent's start takes 170 ms of CPU on 64 devices.
+Its saves are only 27% of that, so they were left.
+
+**What still grows is the number of devices on which a host is awake.** Managers' packets grow 4.2 times, and agents' 5.7 to 6.5. Device 0 heard 236 to 384 beats a second, where hosts that kept to their homes would send it 188. In the small pool it heard 192 to 197, for 176.
+
+**Closing idle links gained nothing.** A resting agent keeps three idle links to each device, and both ends send keepalives on each. I took those for a tenth of the packets.
+[close-idle-links.patch](many-devices/close-idle-links.patch) closes two of them after 10 s. Keepalives fell from 4,240 to 1,020 a second, and connections by 42%, but the packets stayed the same, perhaps because each waking must then dial again.
+A join must too, and so must a beat that goes round a lost one. It was taken out. It may pay once hosts stay at home.
 
 ## What failed
 
