@@ -70,7 +70,7 @@ All of `overload.toml` on 12 cores, 3 of them for devices, with the final code:
 That was one run. Two earlier ones collapsed to 11 to 19% held, as 0.4.0 did, while the machine's load average was over 200. One still surveyed every device when its figures lapsed, which is mended.
 The other collapsed while the pool was first filling, with six requests an operation. **Only the rule for lateness applies before room is short,** so a roomy pool on starved cores can probably still collapse.
 
-Large inserts, and those refused three times, still ask every device. On the simulated clock, holdings dip to 89% as an overload begins. `half-reboot.toml` has not been run.
+Large inserts, and those refused three times, still ask every device. On the simulated clock, holdings dip to 89% as an overload begins. `half-reboot.toml` [ran later](performance/machines-0.5.0.md#384-hosts-on-one-machine).
 
 ## Since then
 
