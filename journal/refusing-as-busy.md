@@ -34,4 +34,4 @@ A worker measures how fast its line to a device moves, only while something wait
 A likely cause is that an idle line with no recent pace always lets one value through, and 128 such values can be more than the devices move in a timeout.
 
 The aim was to refuse within 25 ms. The median was 1 to 16 ms, but p99 was 320 to 370 ms. The likely cause is that each of the 128 lines learns by itself, from its own first miss,
-and holds only a value or two. On four cores the generator itself also ran up to 190 ms late. A device that reported its load in each reply would let workers refuse before they have missed. That was not built.
+and holds only a value or two. On four cores the generator itself also ran up to 190 ms late. A device that reported its load in each reply would let workers refuse before they have missed. [Bookings](booking-long-accesses.md) now do that.
