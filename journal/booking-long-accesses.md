@@ -49,6 +49,35 @@ The devices' private memory stayed at about 100 MiB with 32 workers and 200 with
 | Asking on the link for claims | 0 of 1,191 | 59 |
 | And counting the asker's own line at the pace of its share | 0 of 1,614 | 17 |
 
+### On 32 cores
+
+These three rounds, at 8b7cca6a in 32 GiB, lost 5 to 63 s a run to other guests. The capacity was 311 inserts a second.
+
+| | Round 1 | 2 | 3 | Aim |
+|---|---|---|---|---|
+| 32 workers: the best phase, GB/s | 8.7 | 10.0 | 9.5 | |
+| At twice the capacity | 94% | 91% | 95% | 90% |
+| While the busiest hosts die | 93% | 85% | 94% | 90% |
+| Refusal p99 from the call in those two, ms | 47; 7 | 5; 5 | 5; 5 | 25 |
+| From when it was due | 157; 143 | 113; 124 | 180; 145 | |
+| At capacity, from the call | 275 | 221 | 273 | |
+| 256 workers: at capacity; twice that; flat out, GB/s | 7.6; 6.1; 2.6 | 8.3; 6.9; 4.3 | 8.6; 8.5; 3.6 | |
+| Light hosts' take p99 beside twice the capacity; alone, µs | 3,826; 803 | 1,634; 148 | 459; 152 | Twice |
+| Their time until written | 7,881; 2,051 | 3,359; 371 | 1,165; 365 | Twice |
+
+At capacity, 5 to 9% of the refusals are a worker's own late ones: misses are rare there, so the device's limit is high or gone.
+
+**The light hosts' aim is missed,** and its cause was not isolated. These single runs, before bookings, changed how the device's threads are scheduled. The tail followed the stolen time more than any switch.
+
+| | Seconds stolen | Take p99, µs (alone: 163 to 190) | Until written (407 to 493) |
+|---|---|---|---|
+| Unchanged | 7.7 | 1,347 | 3,168 |
+| Slices of 100 µs for all but the transfers' threads | 6.7 | 1,070 | 2,511 |
+| Transfers in the idle class | 4.0 | 755 | 1,695 |
+| The others never poll, and transfers always yield | 4.2 | 881 | 1,973 |
+| Short slices and no polling, and transfers never yield | 8.7 | 1,380 | 3,408 |
+| That, with transfers in the batch class at nice 5 | 0.9 | 433 | 1,221 |
+
 ## Mistakes
 
 - **Counting a lone line's own wait** refused 147 of 150 calls that fitted, once the path had become quicker than the device's last pace. It now counts only what sharing adds.
