@@ -39,7 +39,7 @@ class Snapshot:
 
 @contextlib.contextmanager
 def lost_past(cluster):
-    """What the device does in the block is undone after it. The agents restart, and so forget their milestones."""
+    """What the device does in the block is undone after it. Restarted agents forget their milestones."""
     time.sleep(0.5)
     with paused(cluster.devices[0]):
         snapshot = Snapshot(cluster.devices[0])
