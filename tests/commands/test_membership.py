@@ -33,6 +33,11 @@ def keys_by_machine(admin):
 # No daemon is started from these folders: their machines do not exist.
 
 
+def test_init_lists_the_keeper_of_a_host_that_shares_its_cache(tmp_path):
+    said = json.loads(run(TENURE, "init", *RACK, "--share-cache", "--dir", tmp_path, "--json").stdout)
+    assert {m["name"]: m["units"] for m in said["machines"]}["gpu-2"] == ["tenure-agent@1", "tenure-cache@1"]
+
+
 def test_init_gives_each_machine_only_its_own_keys(tmp_path):
     said = json.loads(run(TENURE, "init", *RACK, "--dir", tmp_path, "--json").stdout)
     assert keys_by_machine(tmp_path) == {
