@@ -55,7 +55,7 @@ These are single runs, and small changes move the overload's figures a lot. Take
 was 16 s without turns and had not recovered at the end, and 3 s with them, recovering in 2 s. That run lost a worker to [a crash](bugs/figures-lapse-between-two-readings.md).
 
 **A swamped worker** could at first claim nothing, so it shrank while its victims could not be renewed. It now claims again once it has lost a sixteenth. With twelve copies on four cores,
-`test_a_cache_pays_a_debt_once_however_many_threads_insert[take]` failed 4 times in 48 before that, once after, and never under 0.4.0. So part of that cause is unknown.
+`test_a_cache_pays_a_debt_once_however_many_threads_insert[take]` failed 4 times in 48 before that, once after, and never under 0.4.0. The rest was [the test's fault](bugs/the-debt-test-counted-the-reserve.md).
 
 All of `overload.toml` on 12 cores, 3 of them for devices, with the final code:
 

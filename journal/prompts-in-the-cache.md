@@ -1,6 +1,6 @@
 # Prompts, ranks and switches in the plug-ins
 
-No serving stack was run for any of this. What they do was read in their source, at the versions that `docs/cache.md` lists.
+No serving stack was run for any of this but the last section. What they do was read in their source, at the versions that `docs/cache.md` lists.
 
 ## Evicting from the tail
 
@@ -51,3 +51,15 @@ would give wrong bytes, and the other ranks never hand theirs over. The plug-in 
 
 It was off unless the launch line set it, only because that is SGLang's default. It spares each page a copy through a tensor, and the other pools
 already move that way. SGLang reads it from the same dictionary after it has made the backend, so the plug-in turns it on there. Its gain inside SGLang is not measured.
+
+## Real LMCache servers on three hosts
+
+Each host of a pool with two devices, all on one machine and over TCP, had an `lmcache server` (commit `70319cd4`, on CPU). LMCache's benchmark client was the engine, and compared the checksums of all that it loaded.
+The plug-in needed no change, and the audit passed. One run each, and a second of the first column.
+
+| Chunks of 2 MiB that hit | Shared | Shared, two ranks | Private |
+|---|---|---|---|
+| Host 0 stores ten prompts of 8 chunks | 0 of 80 | 0 | 0 |
+| Host 1 continues each to 12 | 80 of 80 | 80 | 0 |
+| Host 0 looks those up | 120 of 120 | 120 | 80 |
+| Both servers are killed, and a new one on host 2 looks them up | 120 of 120 | 120 | 0 |
