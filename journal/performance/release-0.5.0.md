@@ -25,6 +25,8 @@ There is no regression. The old commit itself gave 1,529 µs when 14.6 s were st
 
 ## One worker
 
+This section and the next are of 2246e0f7. [Later work](../near-the-limit.md) has the figures that replaced them.
+
 These are ratios of the medians of three runs, each of two counted passes. All ways, and 0.4.0, took turns in each pass.
 
 | Writes/reads | 643 KiB | 4 MiB | 32 MiB | 256 MiB |
