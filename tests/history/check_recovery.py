@@ -18,13 +18,17 @@ def totals_add_up(case):
         pool = status.value
         devices = max(len(pool["devices"]), case.history.devices_at(status.earliest))
         right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"]
-        withheld = sum(
-            device["free"]
+        drained = [
+            device
             for index, device in enumerate(pool["devices"])
-            if device.get("state") == "draining"
-            and case.excuses.maybe_drained(index).touches(status.earliest, status.latest)
-        )
-        right &= pool["total"] + withheld in case.history.totals_at(status, devices)
+            if case.excuses.maybe_drained(index).touches(status.earliest, status.latest)
+        ]
+        # One that waits for the managers does not show whether it drains.
+        withheld = {
+            sum(device["free"] for device in drained if device.get("state") in states)
+            for states in (["draining"], ["draining", "waiting"])
+        }
+        right &= any(pool["total"] + each in case.history.totals_at(status, devices) for each in withheld)
         yield verdict(right, "the counts do not add up", status)
 
 
