@@ -4,6 +4,7 @@ import collections
 import itertools
 import random
 import threading
+import time
 
 import tenure
 import tenure.cache
@@ -23,8 +24,19 @@ def value_of(key):
     return bytes_of(key, random.Random(key).choices(VALUE_SIZES, [20, 20, 5, 1])[0])
 
 
+def gives(claim, head, tag):
+    """A give is refused while the receiver's quota needs a move, as when one device has been upgraded."""
+    try:
+        claim.give(head, tag, lifetime=PATIENT, timeout=PATIENT)
+    except tenure.Refused as refusal:
+        if refusal.reason != "quota":
+            raise
+        return False
+    return True
+
+
 class LastingLoad:
-    """Claims, takes, hand-overs to the next host and cached values. Any error ends it."""
+    """Claims, takes, hand-overs to the next host and cached values. An error ends it."""
 
     def __init__(self, worker, directory, hosts):
         self.worker, self.hosts = worker, hosts
@@ -47,7 +59,7 @@ class LastingLoad:
                     return
                 getattr(self, step)(turn)
                 self.turns[step] = turn + 1
-                threading.Event().wait(PAUSE)
+                time.sleep(PAUSE)
         except Exception as error:
             self.failure = AssertionError(f"{step} on head {self.worker.head}: {error!r}")
 
@@ -74,7 +86,8 @@ class LastingLoad:
         head = self.worker.head
         gift = self.worker.claim(timeout=PATIENT)
         gift.write(0, bytes_of(f"gift {head} {turn}", gift.size), timeout=PATIENT)
-        gift.give((head + 1) % self.hosts, f"gift {turn}", lifetime=PATIENT, timeout=PATIENT)
+        while not gives(gift, (head + 1) % self.hosts, f"gift {turn}"):
+            time.sleep(PAUSE)
         received = self.worker.accept(f"gift {turn}", PATIENT)
         self.check_and_release(received, f"gift {(head - 1) % self.hosts} {turn}")
 

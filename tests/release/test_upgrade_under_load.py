@@ -2,6 +2,7 @@
 
 import collections
 import json
+import operator
 
 import pytest
 
@@ -34,10 +35,13 @@ def restart_under_up(cluster):
 
 
 def await_turns(workers):
-    for worker in workers:
-        goals = {step: turns + TURNS for step, turns in worker.execute("result = load.progress()").items()}
-        reached = f"result = all(load.progress()[step] >= goal for step, goal in {goals}.items())"
-        wait_until(lambda worker=worker, reached=reached: worker.execute(reached), timeout=300)
+    """It looks at all of them, since one that has failed holds up the others' trades."""
+
+    def turns():
+        return [count for worker in workers for count in worker.execute("result = load.progress()").values()]
+
+    goals = [count + TURNS for count in turns()]
+    wait_until(lambda: all(map(operator.ge, turns(), goals)), timeout=300)
 
 
 def missing(earlier, later):
