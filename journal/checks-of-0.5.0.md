@@ -38,8 +38,8 @@ Of 259, run at `67a66f49` or `45cfc769`:
 
 | Scripts | Outcome |
 |---|---|
-| 233 | Passed at once. Among them are the three of promise 4 and of a slow device: fence to free took 0.24 s behind writers, and 0.02 s in a storm on clocks slowed twofold |
-| 19 | Failed while they were starved of CPU, and passed with more. One needed 16 cores |
+| 232 | Passed at once. Among them are the three of promise 4 and of a slow device: fence to free took 0.24 s behind writers, and 0.02 s in a storm on clocks slowed twofold |
+| 20 | Failed while they were starved of CPU, and passed with more. One needed 16 cores |
 | `offer_bodies_escape_the_budget`, `worker_can_grant_endless_grace` | They spoke the handshake of 0.2.0. Both pass with today's, and the first now also shows that its addresses are right |
 | `released_extents_fill_the_inbox` | [A bug](bugs/release-calls-an-obeyed-tag-unknown.md), now fixed |
 | `cloned_worker_shares_its_blocks` | Passes with today's library and that of 0.4.0. It takes the oldest release that is built, and 0.2.0 is refused |
