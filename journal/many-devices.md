@@ -67,6 +67,9 @@ Its saves are only 27% of that, so they were left.
 
 **What still grows is the number of devices on which a host is awake.** Managers' packets grow 4.2 times, and agents' 5.7 to 6.5. Device 0 heard 236 to 384 beats a second, where hosts that kept to their homes would send it 188. In the small pool it heard 192 to 197, for 176.
 
+To bound the gain, `Room::choose` and `Room::borrow` were made to skip every device but the host's homes, which is no design, since it refuses claims that have room. The small pool then heard exactly 176 beats, and had 22,200 packets a second.
+Both large runs lost about half of their cores to other guests and did not finish, so it is not known whether that would meet the target, or which of a worker's rules leads it abroad.
+
 **Closing idle links gained nothing.** A resting agent keeps three idle links to each device, and both ends send keepalives on each. I took those for a tenth of the packets.
 [close-idle-links.patch](many-devices/close-idle-links.patch) closes two of them after 10 s. Keepalives fell from 4,240 to 1,020 a second, and connections by 42%, but the packets stayed the same, perhaps because each waking must then dial again.
 A join must too, and so must a beat that goes round a lost one. It was taken out. It may pay once hosts stay at home.
