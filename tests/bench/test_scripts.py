@@ -11,7 +11,7 @@ pytestmark = pytest.mark.release_only
 BUILD = BENCH.parents[1]
 
 
-@pytest.mark.parametrize(("more", "ways"), [([], 22), (["--round-trip-ms", 2], 12)])
+@pytest.mark.parametrize(("more", "ways"), [([], 24), (["--round-trip-ms", 2], 12)])
 def test_the_one_worker_table_has_a_row_for_each_way_and_size(more, ways):
     script = ["env", f"PYTHONPATH={BUILD / 'python'}", sys.executable, ROOT / "python/bench/data_speed.py"]
     done = run(*script, "--kib", 643, 4096, "--pass-mib=8", "--rounds=1", "--cores=2", *more, timeout=200)
