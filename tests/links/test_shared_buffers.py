@@ -5,6 +5,7 @@ import mmap
 import os
 import platform
 import random
+import signal
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ import pytest
 
 import tenure
 from faults import claim_when_free, paused
-from harness import BLOCK, wait_until
+from harness import BLOCK, wait_until, watch
 from releases import build, programs_of
 from snapshots import lost_past
 
@@ -91,6 +92,52 @@ def test_each_block_is_one_logged_access_and_the_device_lets_go_with_the_last_vi
     wait_until(logs_whole_blocks, PATIENT)
     del view
     wait_until(lambda: not is_mapped(pool))
+
+
+def test_dropped_buffers_do_not_pile_up_while_the_device_is_paused(pool):
+    def open_buffers():
+        names = []
+        for fd in Path("/proc/self/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                names.append(os.readlink(fd))
+        return sum("tenure-buffer" in name for name in names)
+
+    before, worker = open_buffers(), pool.connect(0)
+    claim = worker.claim(BLOCKS)
+    claim.read_into(0, bytearray(SIZE), timeout=PATIENT)
+    with paused(pool.devices[0]):
+        for _ in range(10):
+            with pytest.raises(tenure.Unavailable):
+                claim.read_into(0, worker.buffer(SIZE), timeout=0.02)
+        assert open_buffers() <= before + 1
+
+
+def test_a_killed_workers_read_does_not_land_though_its_child_keeps_the_socket(pool):
+    file, own = new_file(SIZE)
+    victim = pool.spawn_worker(0)
+    child = victim.execute(f"""
+import mmap, os, time
+file = os.open("/proc/{os.getpid()}/fd/{file}", os.O_RDWR)
+own, claim = mmap.mmap(file, {SIZE}), worker.claim({BLOCKS})
+worker.share_memory(file, own)
+claim.write(0, b"x" * {SIZE}, timeout={PATIENT})
+read = lambda: claim.read_into(0, own, timeout={PATIENT})
+if (result := os.fork()) == 0:
+    time.sleep({PATIENT})
+    os._exit(0)
+""")
+    try:
+        map_it(pool, lambda: victim.execute("read()"), "callers-own")
+        with paused(pool.agents[0]):  # or its fence might come first
+            with paused(pool.devices[0]):
+                victim.begin("read()")
+                time.sleep(0.2)
+                victim.kill()
+                own[:] = bytes(SIZE)
+            assert not watch(lambda: own.find(b"x", 0) >= 0, 0.5)
+    finally:
+        os.kill(child, signal.SIGKILL)
+        os.close(file)
 
 
 def test_only_a_shared_mapping_of_that_file_in_memory_can_be_shared(pool):

@@ -1,5 +1,10 @@
 #include "core/net/direct_loans.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <ranges>
+
 #include "core/net/leash.h"
 #include "core/net/socket.h"
 
@@ -20,6 +25,8 @@ bool all_parts(const Loan& loan, const auto& is_good) {
 }
 
 }  // namespace
+
+Fd own_pidfd() { return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0))); }
 
 DirectLoans::DirectLoans(Runtime& runtime, Pipe& pipe)
     : runtime_(runtime), socket_(pipe.socket()), board_(pipe.ring()->board()) {
@@ -57,7 +64,15 @@ void DirectLoans::offer(ByteView part) {
   if (!region || runtime_.now() < region->rests_until.load()) return;
   withdraw_unwanted();
   const size_t window = std::ranges::find(windows_, nullptr) - windows_.begin();
-  if (window == windows_.size()) return;
+  // An offer keeps its file's memory for as long as the device is away.
+  const auto is_unanswered = [this](size_t other) {
+    return windows_[other] && board_->windows[other].answer == Board::Answer::kNone;
+  };
+  if (window == windows_.size() ||
+      std::ranges::any_of(std::views::iota(size_t{0}, windows_.size()), is_unanswered))
+    return;
+  const Fd process = own_pidfd();
+  if (!process || send_some(socket_, bytes_of(Board::kProcess), process) <= 0) return;
   board_->windows[window].offset = region->offset;
   board_->windows[window].size = region->bytes.size();
   board_->windows[window].answer = Board::Answer::kNone;

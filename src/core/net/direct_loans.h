@@ -13,6 +13,8 @@
 
 namespace tenure::net {
 
+Fd own_pidfd();  // none if the system refuses
+
 class DirectLoans {
  public:
   // REQUIRES: the pipe is a ring, and stays open for as long as this lives.

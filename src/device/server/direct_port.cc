@@ -43,10 +43,12 @@ ssize_t DirectPort::read_socket() {
                           : recv(socket_.get(), bytes.data(), bytes.size(), 0);
   for (ssize_t index = 0; index < got; ++index) {
     const size_t number = bytes[index] % windows_.size();
+    Fd sent = index == got - 1 ? std::exchange(file, {}) : Fd();
+    if (bytes[index] == net::Board::kProcess && sent)
+      process_ = std::make_shared<Fd>(std::exchange(sent, {}));
     if (bytes[index] - number == net::Board::kWithdrawal) windows_[number] = nullptr;
     if (bytes[index] - number != net::Board::kOffer) continue;
-    windows_[number] =
-        file && index == got - 1 ? Window::open(std::exchange(file, {}), board_, number) : nullptr;
+    windows_[number] = sent && process_ ? Window::open(std::move(sent), board_, number) : nullptr;
     if (!windows_[number]) board_->windows[number].answer = net::Board::Answer::kRefused;
   }
   return got;
@@ -84,9 +86,11 @@ Status DirectPort::copy(Op op, const Request& request, device::Stretches parts) 
     }
   }
   // A worker that was killed has revoked nothing, and its file may serve another by now.
-  copy.may_go_on = [socket = socket_for_copiers_, named = std::move(named)] {
-    pollfd ended{.fd = socket->get(), .events = 0};
-    return *socket && poll(&ended, 1, 0) <= 0 && std::ranges::all_of(named, &Window::is_whole);
+  copy.may_go_on = [socket = socket_for_copiers_, process = process_, named = std::move(named)] {
+    std::array ended{pollfd{.fd = socket->get(), .events = 0},
+                     pollfd{.fd = process ? process->get() : -1, .events = POLLIN}};
+    return *socket && poll(ended.data(), ended.size(), 0) <= 0 &&
+           std::ranges::all_of(named, &Window::is_whole);
   };
   const net::Copied copied = run_copy(std::move(copy));
   has_failed_ = copied == net::Copied::kFailed;

@@ -10,6 +10,7 @@
 #include <future>
 #include <random>
 
+#include "core/net/direct_loans.h"
 #include "core/net/leash.h"
 #include "core/net/regions.h"
 #include "core/runtime/loan.h"
@@ -313,6 +314,10 @@ TEST_P(DirectTest, OnlyWholeFilesInMemoryAreMappedAndOnlyForAWorkerThatCanStopAC
     eventually(loop_, [&] { return board->windows[0].answer != Answer::kNone; });
     return board->windows[0].answer.load();
   };
+  board->reach = net::reachable_cores();
+  EXPECT_EQ(offer(file_.fd, 1, kPage), Answer::kRefused);  // it has not named its process
+  board->reach = {};
+  net::send_some(client.pipe->socket(), bytes_of(net::Board::kProcess), net::own_pidfd());
   EXPECT_EQ(offer(file_.fd, 0, kPage), Answer::kRefused);
   board->reach = net::reachable_cores();
   EXPECT_EQ(offer(file_.fd, 1, kPage), Answer::kMapped);
