@@ -10,4 +10,6 @@ A tester paused or restarted either device during a drain, with ample room, and 
 
 **The same mistake was in a host's drain.** An heir was struck out for good after one lost receipt, one refused letter, or two batches that failed, and an outage strikes all heirs at once. A plain restart of a device left 0 to 64 of 600 values. Now an offer is repeated each second until it is answered, and a receipt says whether each decline was for room. Only those count against an heir. A drain with no heir at all takes 5 s longer.
 
+**Both drains at once** lost a third of the values: the drained host has no quota, so its moves found no room, and evicted. Moves now wait until the heirs have had their turn.
+
 **A wrong first try** dropped moves only for a device that the keeper had seen draining, since a release request for a device's whole range looked like a drain's. That can miss a quick undrain, and its test failed on busy cores. Now the request's reader tells the two apart, and sets `drain` only for a drain.

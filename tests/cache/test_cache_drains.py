@@ -178,6 +178,24 @@ def test_a_fault_in_a_hosts_drain_costs_no_value(configure, open_cache, fault):
     assert has_all(open_cache(cluster, 1, shared=True), values)
 
 
+def test_a_devices_drain_evicts_nothing_that_a_hosts_drain_has_yet_to_pass_on(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 1)
+    leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    values = fill(leaver, 200)
+    cluster.tenure("device", "undrain", 1)
+    assert heir.set("own", b"value")
+    keeper = heir.stats().keeper_pid
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: heir.stats().values > 1)
+    pause(keeper)
+    cluster.tenure("device", "drain", 0, "--wait", "4s", check=False)
+    os.kill(keeper, signal.SIGCONT)
+    cluster.tenure("host", "drain", 0, "--wait", "90s")
+    cluster.tenure("device", "drain", 0, "--wait", "90s")
+    assert has_all(open_cache(cluster, 1, shared=True), values)
+
+
 def test_a_full_heir_keeps_the_values_that_were_used_last(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     leaver, heir = open_cache(cluster, shared=True), open_cache(cluster, 1, shared=True, capacity=8 * MIB)
