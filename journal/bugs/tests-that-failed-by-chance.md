@@ -38,3 +38,5 @@ Twelve tests failed within four minutes of one run, on full cores. None of their
 
 That waiting claim's test assumed which device is tried first. That follows the order of two refusals, and was the other in 20 runs of 96 on busy cores. The first guess, that claims had strayed to the wrong device, was wrong. Now whichever holder is asked first ignores it.
 A test of sweeps read `status` before its restarted device answered, and so counted the other device alone.
+
+`test_victims_that_are_being_read_count` read 24 claims into one buffer. Two stripes then wrote it at once, which ThreadSanitizer reported in a third of the runs or more.
