@@ -22,4 +22,6 @@ In one sample, over half of that CPU was Python's own, which runs on the sanitiz
 
 **CI cannot share the machine.** Beside eight other builds, its own had not ended after 20 minutes.
 
-**Two tests for each core was too many.** With 38 batches on 20 cores, one run under TSan had 3 failures and the next had 8, nearly all of deadlines. The queue now has 14 workers there. No whole run has been timed since.
+**Two tests for each core was too many.** With 38 batches on 20 cores, one run under TSan had 3 failures and the next had 8, nearly all of deadlines. The queue now has 14 workers there. The tests then took 26 minutes, beside compilers of idle priority.
+
+**The plain builds now have ten workers of their own,** since they mostly wait. The tests take 18.5 minutes on a quiet machine, and all of CI 20 with warm caches. The sanitized tests take 12,600 s in all, so their 14 workers alone need 15 minutes.
