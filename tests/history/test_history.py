@@ -88,19 +88,27 @@ def exercise(
         play(stage, float(os.environ.get("HISTORY_SECONDS", seconds)))
         stage.settle()
     except BaseException:
-        shutil.copytree(cluster.dir / "logs", folder / "logs")
         print(*map(describe, cluster.others), sep="\n")
+        keep_logs(cluster, folder)
         raise
     finally:
         stage.close()
     outcomes, report = check([folder], topics=topics)
     print(report)
     if broken := [name for name, outcome in outcomes.items() if outcome.violations]:
-        shutil.copytree(cluster.dir / "logs", folder / "logs")
+        keep_logs(cluster, folder)
         pytest.fail(f"seed {stage.seed} broke {broken}; the history is in {folder}")
     assert {name: outcomes[name].exercised for name in times} == dict(times)
     shutil.rmtree(folder)
     return {name for name, outcome in outcomes.items() if not outcome.exercised}
+
+
+def keep_logs(cluster, folder):
+    """The daemons' output, and the devices' logs of accesses, for `tenure log --dir FOLDER`."""
+    shutil.copy(cluster.dir / "cluster.toml", folder)
+    for each in [cluster.dir / "logs", *(device.disk for device in cluster.devices)]:
+        if each.exists():
+            run("cp", "-r", "--sparse=always", each, folder)
 
 
 def describe(daemon):
