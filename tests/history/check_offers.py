@@ -13,8 +13,9 @@ GIFT_LIFETIME = 60.0
 RESOLVED = 0.1  # an open outcome is known by then, if the device answers
 LONG_WAIT = 0.5  # an accept that waits this long in vain shows that nothing was on offer
 Offer = namedtuple("Offer", "call blocks giver")  # an add with no answer may have offered any blocks
-# For each accepted claim, its give or add and the claim that was given; and the accepts that match nothing.
-Sources = namedtuple("Sources", "offers givers orphans")
+# For each accepted claim: its give or add, the claim that was given, and every offer that fits it.
+# And the accepts that match nothing.
+Sources = namedtuple("Sources", "offers givers choices orphans")
 
 
 def adds_by_id(case):
@@ -88,7 +89,7 @@ def sources(case):
         claim for claim in sorted(choices, key=lambda c: len(choices[c]) > 1) if not pair(claim, set())
     ]
     offers = {claim: offer.call for offer, claim in takers.items()}
-    return Sources(offers, {claim: offer.giver for offer, claim in takers.items()}, orphans)
+    return Sources(offers, {claim: offer.giver for offer, claim in takers.items()}, choices, orphans)
 
 
 def judge_accepts(case, gifts):
@@ -141,7 +142,17 @@ def lifetime(call):
 
 
 def origins(case):
-    return {claim.grant: call for claim, call in case.derive(sources).offers.items()}
+    """For each accept, the gives and adds whose offer it may have taken.
+
+    There are several if its add gave no answer, or may have got the blocks only after this claim had ended.
+    """
+    paired, found = case.derive(sources), {}
+    for claim, call in paired.offers.items():
+        found[claim.grant] = [call]
+        if call.op == "add" and (not call.ok or claim.held_until(claim.blocks[0]) < call.latest):
+            others = (offer.call for offer in paired.choices[claim])
+            found[claim.grant] += [c for c in others if claim.grant.earliest < c.latest + lifetime(c)]
+    return found
 
 
 def passing_accepts(case, offer, made):
@@ -152,10 +163,10 @@ def passing_accepts(case, offer, made):
         if accept.earliest < made.latest or accept.latest > call.earliest + lifetime(call):
             continue
         if accept.ok:
-            other = case.derive(origins).get(accept)
+            others = case.derive(origins).get(accept)
             passes = (
-                other
-                and other.earliest + lifetime(other) > made.latest + lifetime(call)
+                others
+                and all(other.earliest + lifetime(other) > made.latest + lifetime(call) for other in others)
                 and history.device_of(accept.blocks[0]) == history.device_of(offer.blocks[0])
                 and not hiders(case, call, offer.blocks, accept)
             )

@@ -603,6 +603,19 @@ def extent_lost_to_a_timeout(s, bad):
 
 
 @story("extent-arrives")
+def block_is_offered_again_as_its_accept_ends(s, bad):
+    s.add(1)
+    s.add(2, name="second")
+    start = s.wait(0.001)
+    claim = s.a.accept("extent", 1)
+    if not bad:
+        s.a.release(claim)
+    s.add(1, name="third", start=start)
+    if bad:  # it outlasts the third add, so that is the offer that it took
+        s.a.release(claim)
+
+
+@story("extent-arrives")
 def awaited_within_or_past_the_deadline(s, bad):
     s.add(1)
     s.a.accept("extent", 1)
