@@ -1,32 +1,36 @@
 #!/usr/bin/env python3
 """Runs the tests of one or more builds. `make test` calls it.
 
-Tests on real processes have deadlines. So those under a sanitizer have fewer workers than
-cores, the others, which mostly wait, run beside them, and whatever keeps a core busy has other cores.
+Tests on real processes have deadlines. So whatever keeps every core busy comes before them, and they
+have fewer workers than cores.
 """
 
 import argparse
 import collections
+import contextlib
 import os
+import random
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 LOGS = ROOT / "build" / "test-logs"
 BATCH = 12  # tests for each start of pytest
-FEWEST_CORES_TO_DIVIDE = 8
 ROUTINE = re.compile(r"^\[\d+/\d+\]|^ +Start +\d+:| Passed +[\d.]+ sec$")
 CAUSE = re.compile(
     r"^(FAILED|ERROR|E  |seed \d+:)|\((Failed|Timeout|SEGFAULT|Subprocess aborted)\)$|: Failure$|BROKEN"
 )
+
+sessions: set[int] = set()  # of the runs under way
 
 
 @dataclass
@@ -44,11 +48,16 @@ class Result:
         return collections.Counter({kind: int(count) for count, kind in said})
 
 
-def run(name: str, cores: list[int], command: list[str]) -> Result:
+def run(name: str, command: list[str]) -> Result:
+    """Linux shares the cores among sessions, and each daemon of a test has its own. So does each run."""
     log = LOGS / f"{name}.log"
     with log.open("w") as output:
-        pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
-        status = subprocess.call(pinned, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        process = subprocess.Popen(
+            command, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
+        )
+    sessions.add(process.pid)
+    status = process.wait()
+    sessions.remove(process.pid)
     lines = [line for line in log.read_text(errors="replace").splitlines() if not ROUTINE.search(line)]
     if status != 0:
         print(
@@ -57,17 +66,17 @@ def run(name: str, cores: list[int], command: list[str]) -> Result:
     return Result(name, status == 0, lines)
 
 
-def run_ctest(flavor: str, cores: list[int]) -> Result:
+def run_ctest(flavor: str, cores: int) -> Result:
     build = "build" if flavor == "release" else f"build-{flavor}"
-    options = ["-j", str(len(cores)), "--output-on-failure", "--no-tests=error", "--label-exclude", "long"]
-    return run(f"{flavor}-unit", cores, ["ctest", "--test-dir", build, *options])
+    options = ["-j", str(cores), "--output-on-failure", "--no-tests=error", "--label-exclude", "long"]
+    return run(f"{flavor}-unit", ["ctest", "--test-dir", build, *options])
 
 
-def run_pytest(name: str, flavor: str, cores: list[int], arguments: list[str]) -> Result:
+def run_pytest(name: str, flavor: str, arguments: list[str]) -> Result:
     # By default pytest keeps only its last three runs' folders, and a failure's evidence would go.
     folder = tempfile.mkdtemp(prefix="pytest-")
     options = [f"--basetemp={folder}", "--durations=3"]
-    result = run(name, cores, ["scripts/pytest", flavor, *options, *arguments])
+    result = run(name, ["scripts/pytest", flavor, *options, *arguments])
     if result.passed:
         shutil.rmtree(folder, ignore_errors=True)
     return result
@@ -80,6 +89,17 @@ def collect(flavor: str, marks: str, arguments: list[str]) -> list[str]:
     if done.returncode not in (0, 5):  # 5: there are none
         sys.exit(done.stdout[-8000:] + done.stderr)
     return re.findall(r"(?m)^tests/\S+\.py::.*", done.stdout)
+
+
+def deal(flavors: list[str], arguments: list[str]) -> list[tuple[str, str, list[str]]]:
+    """Heavy tests are neighbours, and should be neither in one batch nor under way together."""
+    batches = []
+    for flavor in flavors:
+        tests = collect(flavor, "not compiles", arguments)
+        count = -(-len(tests) // BATCH)
+        batches += [(f"{flavor}-{each}", flavor, arguments + tests[each::count]) for each in range(count)]
+    random.Random(0).shuffle(batches)
+    return batches
 
 
 def report(results: list[Result]) -> bool:
@@ -102,42 +122,31 @@ def main() -> None:
     parser.add_argument("--pytest", type=shlex.split, default=[], help="more options for pytest")
     options = parser.parse_args()
 
-    quiet_cores = busy_cores = sorted(os.sched_getaffinity(0))[: options.cores]
-    if divided := options.only is None and len(busy_cores) >= FEWEST_CORES_TO_DIVIDE:
-        edge = len(busy_cores) * 5 // 8
-        quiet_cores, busy_cores = busy_cores[:edge], busy_cores[edge:]
+    cores = sorted(os.sched_getaffinity(0))[: options.cores]
+    os.sched_setaffinity(0, cores)
     shutil.rmtree(LOGS, ignore_errors=True)
     LOGS.mkdir(parents=True)
 
     began = time.monotonic()
-    busy = ThreadPoolExecutor(1)
-    sanitized = ThreadPoolExecutor(max(2, len(quiet_cores) * 7 // 10))
-    plain = ThreadPoolExecutor(len(quiet_cores) // 2) if divided else sanitized
-    jobs: list[Future[Result]] = []
-    on_clusters = options.flavors if options.only != "unit" else []
+    queue = ThreadPoolExecutor(max(2, len(cores) * 5 // 8))
+    results: list[Result] = []
     try:
         if options.only != "cluster":
-            jobs += [busy.submit(run_ctest, flavor, busy_cores) for flavor in options.flavors]
-        if "release" in on_clusters and (tests := collect("release", "compiles", options.pytest)):
-            jobs += [busy.submit(run_pytest, "compiles", "release", busy_cores, options.pytest + tests)]
-        if not divided:
-            wait(jobs)
-        for flavor in on_clusters:
-            tests = collect(flavor, "not compiles", options.pytest)
-            quiet = sanitized if flavor.endswith("san") else plain
-            batches = -(-len(tests) // BATCH)
-            for batch in range(batches):  # dealt like cards, since slow tests are neighbours
-                arguments = options.pytest + tests[batch::batches]
-                jobs += [quiet.submit(run_pytest, f"{flavor}-{batch}", flavor, quiet_cores, arguments)]
-        while left := wait(jobs, timeout=60).not_done:
-            print(
-                f"After {time.monotonic() - began:.0f} s, {len(left)} of {len(jobs)} runs are left.",
-                flush=True,
-            )
+            results += [run_ctest(flavor, len(cores)) for flavor in options.flavors]
+        if options.only != "unit":
+            if "release" in options.flavors and (tests := collect("release", "compiles", options.pytest)):
+                results += [run_pytest("compiles", "release", options.pytest + tests)]
+            jobs = [queue.submit(run_pytest, *batch) for batch in deal(options.flavors, options.pytest)]
+            while left := wait(jobs, timeout=60).not_done:
+                took = time.monotonic() - began
+                print(f"After {took:.0f} s, {len(left)} of {len(jobs)} runs are left.", flush=True)
+            results += [job.result() for job in jobs]
     finally:
-        for queue in (busy, sanitized, plain):
-            queue.shutdown(wait=False, cancel_futures=True)
-    sys.exit(not report([job.result() for job in jobs]))
+        queue.shutdown(wait=False, cancel_futures=True)
+        for session in list(sessions):  # which Ctrl-C did not reach
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(session, signal.SIGINT)
+    sys.exit(not report(results))
 
 
 if __name__ == "__main__":
