@@ -1,5 +1,5 @@
 // Values by key, in the pool, for all processes of one host, or of all that share their caches. See
-// docs/cache.md.
+// docs/users/cache.md.
 //
 // Any number of threads may use a Cache at once, and so may a forked child. Once it is open, only a bad
 // argument throws, or a callback of its options. A fence, a refusal, or a device or keeper that is out of

@@ -1,5 +1,5 @@
-// Every refusal and every eviction needs one of the grounds in docs/policy.md. They are judged whenever no
-// fault is recent, since a worker may be slow to learn that one is over.
+// Every refusal and every eviction needs one of the grounds in docs/contributors/shares.md. They are judged
+// whenever no fault is recent, since a worker may be slow to learn that one is over.
 #pragma once
 
 #include "cast.h"

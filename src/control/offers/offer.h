@@ -1,5 +1,5 @@
-// An offer's record in its receiver's inbox. docs/extents.md has the protocol; OfferState has the guard's
-// rules.
+// An offer's record in its receiver's inbox. docs/contributors/offers.md has the protocol; OfferState has the
+// guard's rules.
 //
 // A reader takes the state first, then the body, and then acts by a CAS of that state: only the CAS proves
 // that the body belonged to it.
