@@ -196,6 +196,41 @@ def test_a_devices_drain_evicts_nothing_that_a_hosts_drain_has_yet_to_pass_on(co
     assert has_all(open_cache(cluster, 1, shared=True), values)
 
 
+@contextlib.contextmanager
+def stalled_bequest(cluster, leaver, heir):
+    """The heir stands still, so the leaver has begun to pass its values on, and has not ended."""
+    assert heir.set("own", b"value")
+    keeper = heir.stats().keeper_pid
+    pause(keeper)
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: not leaver.set("probe", b"value"))
+    yield
+    os.kill(keeper, signal.SIGCONT)
+
+
+def test_sets_during_a_hosts_drain_cost_no_value(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    values = fill(leaver, 10)
+    with stalled_bequest(cluster, leaver, heir):
+        assert not leaver.set("late", bytes(BLOCK))
+    cluster.tenure("host", "drain", 0)
+    assert has_all(heir, values)
+
+
+def test_a_hosts_drain_that_is_called_off_evicts_nothing(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    private = open_cache(cluster)
+    values = fill(leaver, 5)
+    fill(private, 5)
+    with stalled_bequest(cluster, leaver, heir):
+        cluster.tenure("quota", 0, "none")
+        wait_until(lambda: leaver.set("late", b"value"))
+    assert not watch(lambda: private.stats().evictions, 7)
+    assert has_all(private, values) and has_all(leaver, values | {"late": b"value"})
+
+
 def test_a_full_heir_keeps_the_values_that_were_used_last(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     leaver, heir = open_cache(cluster, shared=True), open_cache(cluster, 1, shared=True, capacity=8 * MIB)

@@ -29,6 +29,8 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     Devices devices;
     devices.all_up = router.answering() == router.serving();
     devices.all_read = survey.has_read(router.serving(), since);
+    const std::optional<worker::Survey::Quota> quota = survey.quota(since);
+    devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
     for (const size_t device : worker::members(router.live())) {
       if (survey.has_read(worker::DeviceSet().set(device), since))
         devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];

@@ -16,6 +16,7 @@ struct GrantReader {
   struct Devices {
     bool all_up = false;
     bool all_read = false;
+    bool host_may_hold = false;       // all were read, and its quota is not zero
     std::map<uint64_t, bool> drains;  // by era, of those that were read
   };
   // What the devices have shown to readings that were sent since then. It sends for newer ones.

@@ -50,9 +50,9 @@ class Desk : private Lines::Reader {
       // What it is still inheriting must be passed on too.
       if (bequeathing && index_.header().inherits == 0 &&
           !(bequest_ ? *bequest_ : bequest_.emplace(lines_, index_)).step()) {
-        bequest_.reset();
         bequeathing = false;
       }
+      if (!bequeathing) bequest_.reset();
       const Duration rest = hints_.step() ? kRestBetweenBatches : kRest;
       for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) loop.turn(end);
     }

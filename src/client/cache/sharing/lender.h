@@ -27,6 +27,7 @@ class Lender {
 
   // Offers every shared value to the other members.
   void bequeath() { bequeathing_ = thread_.joinable(); }
+  void end_bequest() { bequeathing_ = false; }
   bool is_bequeathing() const { return bequeathing_; }
 
  private:
