@@ -244,7 +244,9 @@ void BulkChannel::hear(size_t stripe, const ReplyView& reply) {
   bool has_news = false;
   if (links_.is_ready(0)) {
     data_moved_at_ = now;
-    has_news = forecast_.note_answer(now, room, short_.waiting + long_.waiting > 0);
+    // A line that waits to be booked says nothing of what the path can carry.
+    const bool long_waits = long_.waiting > 0 && !long_.line.front()->awaits_booking_;
+    has_news = forecast_.note_answer(now, room, short_.waiting > 0 || long_waits);
     if (flight.range.length == kPieceBytes && flight.sender->is_long() && reply.status == Status::kOk)
       window_.note(now - flight.left_at, room, !long_.line.empty());
   } else {

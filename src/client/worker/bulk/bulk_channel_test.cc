@@ -278,6 +278,28 @@ TEST_F(Overload, ADeepLineThatEndsInTimeIsNotRefusedThoughTheDeviceStallsAndHurr
   EXPECT_EQ(count("ok"), 200);
 }
 
+TEST_F(Bulk, AFewStallsDoNotMakeAQuickPathSeemSlow) {
+  read(0, kMiB);
+  for (int call = 0; call < 4; ++call) access(0, Source(value));
+  for (int stall = 0; stall < 3; ++stall) {
+    path.held = 0;
+    path.pass(250ms);
+    path.let_go();
+  }
+  finish(calls.back());
+  for (int call = 0; call < 16; ++call) access(0, Source(value), 3s);
+  path.pass(100ms);
+  EXPECT_EQ(count("ok"), calls.size());
+}
+
+TEST_F(Bulk, AWaitToBeBookedDoesNotMakeAnIdlePathSeemSlow) {
+  path.round_trip = 50ms;
+  for (int call = 0; call < 300; ++call, path.pass(10ms))
+    access(0, Source(value).first(call % 20 == 19 ? kMiB : 8), 1s);
+  path.pass(1s);
+  EXPECT_EQ(count("ok"), 300);
+}
+
 TEST_F(Overload, ABurstOnANewLinkHearsOfItsExcessLongBeforeItsTimeout) {
   for (int call = 0; call < 300; ++call) access(0, mib(), 1s);
   path.pass(100ms);

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kSampleTime = 5ms;
 constexpr size_t kSamplesKept = 256;
 constexpr Duration kMostEvidence = 1s;
+constexpr int kMostStalls = 8;
 constexpr Duration kPressureLasts = 1s;
 
 }  // namespace
@@ -31,17 +32,21 @@ bool Forecast::note_answer(Instant now, uint64_t bytes, bool others_wait) {
 }
 
 // The longer an access may take, the less a passing moment says about it. The slowest sample is left out,
-// since a stall that is over delays nobody.
-std::optional<Forecast::Sample> Forecast::pace(Instant now, Duration timeout) const {
+// since a stall that is over delays nobody. Until one has missed, several stalls are no evidence either.
+std::optional<Forecast::Sample> Forecast::pace(Instant now, Duration timeout, bool missed) const {
+  const Duration needed = std::min(timeout / 16, kMostEvidence);
+  const Duration most_of_one = missed ? Duration::max() : std::max(needed / kMostStalls, kSampleTime);
   const auto first = std::ranges::lower_bound(samples_, now - timeout / 2, {}, &Sample::end);
   Sample sum;
   Sample slowest;
+  Duration evidence{};
   for (auto sample = first; sample != samples_.end(); ++sample) {
     sum = {sum.time + sample->time, sum.bytes + sample->bytes};
+    evidence += std::min(sample->time, most_of_one);
     if (sample->time > slowest.time) slowest = *sample;
   }
   sum = {sum.time - slowest.time, sum.bytes - slowest.bytes};
-  return sum.time > std::min(timeout / 16, kMostEvidence) ? std::optional(sum) : std::nullopt;
+  return evidence - std::min(slowest.time, most_of_one) > needed ? std::optional(sum) : std::nullopt;
 }
 
 bool Forecast::is_pressed(Instant now, Duration timeout) const {
@@ -54,7 +59,7 @@ void Forecast::press(Instant now, Duration timeout) {
 }
 
 bool Forecast::note_miss(Instant now, TimeLimit limit) {
-  if (!pace(now, limit.timeout)) return false;
+  if (!pace(now, limit.timeout, /*missed=*/true)) return false;
   press(now, limit.timeout);
   return true;
 }
@@ -62,12 +67,12 @@ bool Forecast::note_miss(Instant now, TimeLimit limit) {
 bool Forecast::refuses(Instant now, TimeLimit limit, uint64_t ahead, uint64_t size, bool is_new) {
   const Duration left = limit.deadline - now;
   if (samples_.empty() || samples_.back().time_for(ahead + size) < left / 64) return false;
-  const std::optional<Sample> recent = pace(now, limit.timeout);
+  const bool pressed = is_pressed(now, limit.timeout);
+  const std::optional<Sample> recent = pace(now, limit.timeout, pressed);
   if (!recent) return false;
   const Duration whole = recent->time_for(ahead + size);
-  const bool refused = is_new && is_pressed(now, limit.timeout)
-                           ? recent->time_for(ahead) > left / 4 || whole > left / 4 * 3
-                           : ahead > 0 && whole > left + (is_new ? left / 8 : 0s);
+  const bool refused = is_new && pressed ? recent->time_for(ahead) > left / 4 || whole > left / 4 * 3
+                                         : ahead > 0 && whole > left + (is_new ? left / 8 : 0s);
   if (refused) press(now, limit.timeout);
   return refused;
 }

@@ -37,7 +37,7 @@ class Forecast {
     Duration time_for(uint64_t others) const;
   };
 
-  std::optional<Sample> pace(Instant now, Duration timeout) const;
+  std::optional<Sample> pace(Instant now, Duration timeout, bool missed) const;
   bool is_pressed(Instant now, Duration timeout) const;
   void press(Instant now, Duration timeout);
 

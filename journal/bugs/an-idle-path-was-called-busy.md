@@ -1,0 +1,16 @@
+# An idle path was called busy
+
+**Symptom.** Short histories on busy cores broke `healthy-hosts-served`: a read or a write with a timeout of 3 s, even of 64 bytes, was refused as `busy`.
+Runs that passed had up to 50 such refusals of accesses with 0.5 s, which the check does not judge.
+
+**Causes.** A worker learns its path's pace from the answers that come while others wait in line.
+
+1. A long access also waits there for the device to book it. The few bytes of small accesses that were answered meanwhile were taken for all that the path can carry.
+   On an idle path with a round trip of 50 ms, 9 calls in 300 were refused, though only 15 had more than 8 bytes.
+2. Only the slowest sample was left out, so a second stall was evidence enough. After three stalls of 250 ms, 10 of 16 writes with a timeout of 3 s were refused on a path that needed no time for them.
+
+**Fix.** A wait for a booking is not measured. And until an access has missed or been refused, one sample gives at most an eighth of the evidence that is needed, or 5 ms.
+`bulk_channel_test.cc` has a test for each, on the simulated clock.
+
+**The check** excused a timeout by a second of stalls during the call. A refusal comes at once, so that never applied to one, however starved its worker was.
+It now looks for that second in the half timeout before the refusal, which is what the forecast goes by.
