@@ -138,7 +138,8 @@ def no_leak(case):
     accounted = {block for _, block in found}
     for block in history.remaining_blocks():
         yield verdict(block in accounted, f"block {block} is neither held nor free", taken.claims[-1])
-    status = next(history.statuses_from(taken.end), None)
+    # The first to begin may be slow, and last until the workers close. Its counts then need not add up.
+    status = min(history.statuses_from(taken.end), key=lambda each: each.latest, default=None)
     if not status:
         yield verdict(False, "no status of every device follows the census", taken.claims[-1])
         return

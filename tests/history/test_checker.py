@@ -497,6 +497,15 @@ def counted_for_another_while_one_closes(s, bad):
     take_census(s, *range(1, 8), listed={"gone" if bad else "a": 1, "census": 15}, closes=True)
 
 
+@story("no-leak")
+def slow_status_meets_the_closing(s, bad):
+    take_census(s, *range(1, 8), listed={"a": 1, "census": 15 - bad})
+    began = s.operator.records[-1]["start"]
+    s.tellers[-1].call("close", timeout=3.0)
+    s.status({"a": 1}, pool={"owned": 9, "free": 7})
+    s.operator.records[-1]["start"] = began - 0.0005
+
+
 @story("fitting-claim-granted")
 def refused_with_room(s, bad):
     take_census(s, *range(1, 8), refuse=8 if bad else 9, reason="fragmented")
