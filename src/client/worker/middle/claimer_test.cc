@@ -257,6 +257,41 @@ TEST(Devices, AScatteredClaimThatFitsOnlyAcrossThemIsRefusedAsFragmented) {
   EXPECT_TRUE(worker.claim(1000).granted());
 }
 
+TEST(Devices, OneThatRefusesAndThenStallsStillCountsForTheReason) {
+  control::TestPool pool;
+  for (int device = 0; device < 2; ++device) pool.add(kBlocks);
+  TestWorker worker(pool, 0);
+  for (int device = 0; device < 2; ++device) ASSERT_TRUE(worker.claim(kBlocks - 1000).granted());
+  pool.pass(10ms);
+  pool.lag[1] = 300ms;
+  const Outcome& spread = worker.begin({.blocks = 1500});
+  pool.pass(50ms);
+  pool.lag[0] = 1s;
+  worker.placement().probe();
+  pool.pass(300ms);
+  EXPECT_EQ(spread.refusal(), "fragmented");
+}
+
+TEST(Devices, AClaimWaitsOutAShortStallOfOneThatHasLongBeenLate) {
+  control::TestPool pool;
+  for (int device = 0; device < 2; ++device) pool.add(kBlocks);
+  TestWorker worker(pool, 0);
+  const size_t roomy = 1 - worker.claim(kBlocks).won().tenancy->device;
+  ASSERT_TRUE(worker.claim(1).granted());
+  pool.lag[roomy] = 300ms;
+  for (int claim = 0; claim < 5; ++claim) EXPECT_TRUE(worker.claim(1).granted()) << claim;
+  pool.lag[roomy] = 5s;
+  const Outcome& unheard = worker.claim(1);
+  EXPECT_EQ(unheard.refusal(), "full");
+  EXPECT_LT(unheard.took, 1s);
+  // Links that break do not begin its silence anew.
+  pool.down[roomy] = true;
+  for (int claim = 0; claim < 50; ++claim) {
+    pool.pass(200ms);
+    EXPECT_LT(worker.claim(1).took, 1ms) << claim;
+  }
+}
+
 TEST(Devices, AClaimGoesFirstToWhereItsWorkerIsEvicting) {
   control::TestPool pool;
   for (int device = 0; device < 3; ++device) pool.add(kSegmentBlocks);
