@@ -6,7 +6,7 @@ from collections import defaultdict, namedtuple
 
 from check_calls import recorded_until
 from check_contents import readings
-from check_recovery import longest_run
+from check_recovery import NOT_YET_FULL, longest_run
 from check_shares import kept_from
 from excuses import spans
 from grounds import most_kept
@@ -22,7 +22,6 @@ MANY_HOSTS = 32
 AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
-NOT_YET_FULL = 0.45  # a device's silence is no ground for a refusal in its first 500 ms
 
 # For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
 # that rivals had for a moment.

@@ -8,6 +8,7 @@ from history import NEVER, host_in
 from promises import promise, verdict
 
 QUIET = 10.0
+NOT_YET_FULL = 0.45  # a device's silence is no ground for a refusal in its first 500 ms
 Census = namedtuple("Census", "claims start end held")
 
 
@@ -157,6 +158,23 @@ def longest_run(blocks):
     return max((len(list(run)) for _, run in runs), default=0)
 
 
+def reason_due(call, free):
+    """None if the claim fits. `free` has each device's free blocks."""
+    if call.count <= max(map(longest_run if call.contiguous else len, free)):
+        return None
+    return "fragmented" if call.count <= sum(map(len, free)) else "full"
+
+
+def may_have_heard(case, call, devices):
+    """All of them. But a device that a long stall has silenced counts as full, so long as one answers."""
+    yield devices
+    stalls = case.excuses.stalls()
+    ends = [call.earliest, *(end for _, end in stalls.between(call.earliest, call.latest))]
+    if len(devices) > 1 and any(stalls.measure(end - 0.5, end) >= NOT_YET_FULL for end in ends):
+        yield from itertools.combinations(devices, len(devices) - 1)
+        yield from itertools.combinations(devices, 1)
+
+
 @promise
 def fitting_claim_granted(case):
     """9. After 10 quiet seconds a claim that fits is granted, and a refusal gives the true reason."""
@@ -165,13 +183,12 @@ def fitting_claim_granted(case):
         return
     unheld = history.remaining_blocks() - set(taken.held)
     free = [unheld.intersection(history.blocks_on(device)) for device in history.devices]
-    most, run = max(map(len, free)), max(map(longest_run, free))
     for call in taken.claims:
         if call.ok:
             free[history.device_of(call.blocks[0])] -= set(call.blocks)
-            most, run = max(map(len, free)), max(map(longest_run, free))
             yield None
-        elif call.count <= (run if call.contiguous else most):
-            yield verdict(False, f"{most} blocks were free on one device, and {run} side by side", call)
-        elif call.detail != ("fragmented" if call.count <= sum(map(len, free)) else "full"):
-            yield verdict(False, f"the reason is wrong: {[*map(len, free)]} blocks were free", call)
+            continue
+        due = [reason_due(call, heard) for heard in may_have_heard(case, call, free)]
+        if call.detail not in filter(None, due):
+            found = f"{[*map(len, free)]} blocks were free, and {[*map(longest_run, free)]} side by side"
+            yield verdict(False, f"{due[0] or 'a grant'} was due: {found}", call)

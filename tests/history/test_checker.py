@@ -468,10 +468,12 @@ def closed_worker(s, bad):
     s.status({"a": int(bad)})
 
 
-def take_census(s, *rest, refuse=None, reason="full", listed=None, closes=False):
+def take_census(s, *rest, refuse=None, reason="full", listed=None, closes=False, stall=0):
     claim = s.a.claim(0)
     s.wait(10.1)
     census = s.process("census", "census", 0)
+    if stall:
+        s.machine.stall(s.now, s.wait(stall))
     if refuse:
         census.fail_claim("Refused", reason, count=refuse)
     census.claim(*range(8, 16))
@@ -509,6 +511,16 @@ def slow_status_meets_the_closing(s, bad):
 @story("fitting-claim-granted")
 def refused_with_room(s, bad):
     take_census(s, *range(1, 8), refuse=8 if bad else 9, reason="fragmented")
+
+
+@story("fitting-claim-granted")
+def stall_silences_a_device(s, bad):
+    take_census(s, *range(1, 8), refuse=9, stall=0.4 if bad else 0.5)
+
+
+@story("fitting-claim-granted")
+def stall_excuses_no_claim_that_fits_everywhere(s, bad):
+    take_census(s, *range(1, 8), refuse=7 if bad else 8, stall=0.5)
 
 
 @story("hand-over-whole")
