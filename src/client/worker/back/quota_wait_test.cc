@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/worker/testing.h"
@@ -6,16 +7,24 @@
 namespace tenure::worker {
 namespace {
 
+void show_a_quota_of_ten(control::TestPool& pool) {
+  Figures figures{.polled = device::kStart,
+                  .quota = 10,
+                  .counted = (1U << pool.rigs.size()) - 1,
+                  .cause = Figures::Cause::kQuota};
+  figures.shares[0] = 10;
+  for (device::Rig& rig : pool.rigs) {
+    rig.manager.send_store(rig.layout.figures.at(0), encode_figures(figures, pool.rigs.size()));
+  }
+  pool.pass(50ms);
+}
+
 // The figures still show a quota that has been lifted.
 TEST(QuotaWait, AQuotaThatNoDeviceConfirmsIsNoGroundForARefusal) {
   control::TestPool pool;
   WorkerCore core(pool);
   core.update(grant_on_new_devices(pool, 1, 1000));
-  Figures figures{.polled = device::kStart, .quota = 10, .counted = 1, .cause = Figures::Cause::kQuota};
-  figures.shares[0] = 10;
-  pool.rigs[0].manager.send_store(pool.rigs[0].layout.figures.at(0),
-                                  encode_figures(figures, pool.rigs.size()));
-  pool.pass(50ms);
+  show_a_quota_of_ten(pool);
 
   std::string answer;
   core.claim({20}, 10s,
@@ -28,6 +37,29 @@ TEST(QuotaWait, AQuotaThatNoDeviceConfirmsIsNoGroundForARefusal) {
   pool.down[0] = false;
   pool.pass(3s);
   EXPECT_EQ(answer, "granted");
+}
+
+// A known issue: journal/bugs/a-quotas-refusal-waits-for-a-silent-device.md.
+TEST(QuotaWait, ADeviceThatFallsSilentAsItIsAskedToConfirmDelaysNoRefusalByASecond) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 1000));
+  for (device::Rig& rig : pool.rigs) {
+    rig.set_policy(0, offsetof(PolicyRecord, quota), 10 + 1);
+    ASSERT_EQ(rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment), 0,
+                               Allotment().changed_to(5).bits()),
+              Status::kOk);
+  }
+  show_a_quota_of_ten(pool);
+
+  pool.down[home_of(Head{}, 2)] = true;
+  std::string answer;
+  core.claim({20}, 10s,
+             [&](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); });
+  pool.pass(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "") << "no answer in time", "no answer in time");
+  pool.pass(100ms);
+  EXPECT_NE(answer.find("refused (quota)"), std::string::npos) << answer;
 }
 
 // As if it had claimed on one device and released on the other between their two readings.
