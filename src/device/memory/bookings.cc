@@ -39,6 +39,7 @@ void Bookings::settle(DeviceTime now) {
       const double paid = std::min(line.owed, static_cast<double>(line.moved - before));
       line.owed -= paid;
       sample_ += paid;
+      host.sample += paid;
       if (paid > 0) line.moved_at = now;
     }
     std::erase_if(host.lines, [now](const auto& entry) {
@@ -49,9 +50,14 @@ void Bookings::settle(DeviceTime now) {
   const Duration elapsed = now - sample_began_;
   if (elapsed < kSampleTime) return;
   const double faded = 1 / doublings(std::min(elapsed, kForgottenIn), kHalfLife);
+  for (auto& [head, host] : hosts_) {
+    const double own = std::exchange(host.sample, 0);
+    host.best_pace = std::max(host.best_pace, own / in_seconds(elapsed));
+    host.others_pace = std::max(host.others_pace * faded, (sample_ - own) / in_seconds(elapsed));
+    host.served *= faded;
+  }
   pace_ = std::max(pace_ * faded, std::exchange(sample_, 0) / in_seconds(elapsed));
   sample_began_ = now;
-  for (auto& [head, host] : hosts_) host.served *= faded;
   std::erase_if(hosts_, [now](const auto& entry) {
     return entry.second.lines.empty() && now > entry.second.booked_at + kForgottenIn;
   });
@@ -109,14 +115,16 @@ Crowding Bookings::book(const Caller& caller, const Booking& booking, DeviceTime
   if (booking.kind == Booking::Kind::kMiss) {
     if (const auto line = host.lines.find(caller.slot); line != host.lines.end()) line->second.owed = bytes;
     host.miss.renew(now, booking.timeout);
+    host.best_pace = 0;
     // A host that is slow by itself says nothing about the device.
     if (backlog({}, {}, {.timeout = booking.timeout}, now) > kFirstAllowance)
       miss_.renew(now, booking.timeout);
     return Crowding::kSome;
   }
 
-  const double allowance =
-      std::min(miss_.allowance(now, booking.timeout), host.miss.allowance(now, booking.timeout));
+  // If it alone has been far quicker than all the others are, the device is not what makes them miss.
+  const double common = host.best_pace > 2 * host.others_pace ? 1 : miss_.allowance(now, booking.timeout);
+  const double allowance = std::min(common, host.miss.allowance(now, booking.timeout));
   if (allowance < 1 && booking.kind == Booking::Kind::kAsk &&
       backlog(host, caller.slot, booking, now) > allowance * favour(host)) {
     return Crowding::kBusy;

@@ -44,6 +44,9 @@ class Bookings {
   struct Host {
     std::map<Slot, Line> lines;
     double served = 0;  // bytes, which fade
+    double sample = 0;
+    double best_pace = 0;    // since its last miss
+    double others_pace = 0;  // as pace_, but without it
     DeviceTime booked_at{};
     Miss miss;
   };

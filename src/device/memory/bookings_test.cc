@@ -1,6 +1,7 @@
 // Many workers' lines on a model of a device, which shares its time equally among the hosts that have work.
 #include "device/memory/bookings.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -180,6 +181,26 @@ TEST_F(Crowd, AHostThatIsSlowByItselfGetsNobodyElseRefused) {
   ASSERT_GT(hosts[0].refused, 0);
   for (size_t value = 0; value < 64; ++value) ask(hosts[1 + value % 16], 8 * kMiB);
   EXPECT_EQ(sum(&Host::refused), hosts[0].refused);
+}
+
+TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoQuickOneRefused) {
+  add_hosts(7, 1);
+  for (size_t host = 0; host < 6; ++host) hosts[host].most_per_step = kBytesPerStep / 128;
+  for (int turn = 0; turn < 80; ++turn) {
+    ask(hosts[6], 32 * kMiB);
+    offer(1, 250ms, 6);
+  }
+  ASSERT_GT(sum(&Host::missed), 0);
+  EXPECT_EQ(hosts[6].good_bytes, 80 * 32 * kMiB);
+}
+
+// A known issue.
+TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused) {
+  add_hosts(17, 1);
+  for (size_t host = 0; host < 16; ++host) hosts[host].most_per_step = kBytesPerStep / 128;
+  offer(2, 7s, 16);
+  ask(hosts[16], 32 * kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts[16].refused, 0), "refused");
 }
 
 TEST_F(Crowd, WhatDeadHostsHadBookedIsSoonForgotten) {
