@@ -119,9 +119,9 @@ def judge_answers(case, wanted):
         if call.timeout < 3 or call.error == "no return" or not wanted(call):
             continue
         if not excuses.host_disturbed(call.head).touches(call.earliest, call.latest):
-            failed = (
-                call.error == "Unavailable" and excuses.stalls(call.process).measure(call.start, call.end) < 1
-            )
+            # A refusal as busy goes by the pace of the last half timeout, so its stalls come before it.
+            since = min(call.start, call.end - call.timeout / 2) if call.detail == "busy" else call.start
+            failed = call.error == "Unavailable" and excuses.stalls(call.process).measure(since, call.end) < 1
             yield verdict(not failed, "nothing was wrong on its path", call)
 
 

@@ -834,6 +834,14 @@ def unanswered(s, bad):
     s.a.fail_claim("Unavailable", takes=3) if bad else s.a.claim(1)
 
 
+@story("healthy-hosts-served")
+def refused_as_busy_after_stalls(s, bad):
+    claim = s.a.claim(1)
+    s.a.stall(s.now, s.wait(1.2))
+    s.wait(0.6 * bad)
+    s.a.read(claim, error="Unavailable", detail="busy")
+
+
 @story("rejoins")
 def stays_out(s, bad):
     s.a.claim(1)
