@@ -398,6 +398,22 @@ TEST_F(AgentTest, ASlotPassesOnOnlyFencedAndEmpty) {
   EXPECT_EQ(rig.claim(dead, 0), Status::kFenced);
 }
 
+TEST_F(AgentTest, ASlotHasItsWorkersNameThoughAnotherGaveUpWhileItOpened) {
+  pool.pass(1s);
+  pool.round_trip = 100ms;
+  for (uint64_t step = 1; step < 10; ++step) {
+    const Use hasty{100 + step};
+    host.living.insert(hasty);
+    host.agent->join({hasty, "hasty"});
+    pool.pass(step * 40ms);
+    host.living.erase(hasty);
+    host.join(step);
+    pool.pass(2s);
+    const Address label = rig.layout.labels.at(raw(host.grants.at(Use{step}).slot));
+    EXPECT_STREQ(rig.manager.read<SlotLabel>(label).name.data(), "worker") << step;
+  }
+}
+
 TEST_F(AgentTest, RivalsSettleHoweverTheyOverlap) {
   for (int steps = 0; steps < 20; ++steps) {
     const uint64_t before = incarnation();

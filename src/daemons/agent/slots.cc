@@ -125,16 +125,24 @@ Task<Status> Slots::reconcile() {
   State next = context_.state;
   std::vector<Slot> opening = seat_newcomers(next);
   if (!context_.commit(std::move(next))) opening.clear();
-  for (const Slot slot : opening) {
-    const SlotLabel label = label_of(context_.state.members.at(slot));
-    const SlotCommand open{context_.state.attachments.at(device_).seats.at(slot).epoch, slot};
+  // A worker may also be given an epoch that was opened for another, which left before it heard of that.
+  auto labelled = labelled_;
+  for (const auto& [slot, member] : context_.state.members) {
+    const bool may_be_wrong = labelled_[raw(slot)] != member.use && epoch_of(slot, member.use);
+    if (!may_be_wrong && std::ranges::count(opening, slot) == 0) continue;
+    const SlotLabel label = label_of(member);
     sent.push_back(commands_.store(layout_.labels.at(Layout::slot_index(head_, slot)), bytes_of(label)));
+    labelled[raw(slot)] = member.use;
+  }
+  for (const Slot slot : opening) {
+    const SlotCommand open{context_.state.attachments.at(device_).seats.at(slot).epoch, slot};
     sent.push_back(commands_.call(Op::kOpenSlot, bytes_of(open)));
   }
   for (Future<Reply>& future : sent) {
     const Reply reply = co_await future;
     if (!reply.ok()) co_return reply.status;
   }
+  labelled_ = labelled;
   if (!sent.empty()) due_.notify();
   co_return Status::kOk;
 }

@@ -1,6 +1,6 @@
 // Keeps one incarnation's slots on one device in step with the host's living workers.
 //
-// It remembers nothing but the saved seats: each step reads the slot records and sends what they lack, so a
+// It relies on nothing but the saved seats: each step reads the slot records and sends what they lack, so a
 // lost reply or a restart needs no handling of its own.
 #pragma once
 
@@ -42,6 +42,7 @@ class Slots {
   Channel& bulk_;
   const Head head_;
   const DeviceIndex device_;
+  std::array<Use, kMaxSlots> labelled_{};  // whose name each slot is known to have
   std::array<SlotRecord, kMaxSlots> records_{};
   std::bitset<kMaxSlots> sweeping_;  // not reopened meanwhile: a new worker's words would look the same
   uint64_t testified_on_ = 0;        // the link of `commands_`
