@@ -37,6 +37,19 @@ TEST_F(Lending, LentBytesAreNotReusedUntilTheirLettersHaveEnded) {
   EXPECT_TRUE(set("p", kBlockBytes));
 }
 
+TEST_F(Lending, ASetWaitsForItsLentVictimAndEvictsNoOther) {
+  supply.share = 8;
+  std::vector<EntryId> lent;
+  for (const char* key : {"a", "b", "c", "d", "e", "f", "g", "h"}) {
+    ASSERT_TRUE(put(shared_name(key), kBlockBytes));
+    lent.push_back(answer(Errand::kGet, shared_name(key)).lent.at(0));
+  }
+  EXPECT_FALSE(set("p", kBlockBytes));
+  store->loans().take_back(lent);
+  EXPECT_TRUE(set("p", kBlockBytes));
+  EXPECT_EQ(store->values(), 8);
+}
+
 TEST_F(Lending, AReplacedValueIsNotCalledBackWhileThereIsOtherRoom) {
   ASSERT_TRUE(put(shared_name("k"), 100));
   const Range lent = answer(Errand::kGet, shared_name("k")).letters.at(0).ranges.at(0);
