@@ -112,11 +112,12 @@ def test_dropped_buffers_do_not_pile_up_while_the_device_is_paused(pool):
         assert open_buffers() <= before + 1
 
 
-def test_a_killed_workers_read_does_not_land_though_its_child_keeps_the_socket(pool):
+@pytest.mark.parametrize("end", ["kill", "exec"])
+def test_a_dead_workers_read_does_not_land_though_its_child_keeps_the_socket(pool, end):
     file, own = new_file(SIZE)
     victim = pool.spawn_worker(0)
     child = victim.execute(f"""
-import mmap, os, time
+import mmap, os, threading, time
 file = os.open("/proc/{os.getpid()}/fd/{file}", os.O_RDWR)
 own, claim = mmap.mmap(file, {SIZE}), worker.claim({BLOCKS})
 worker.share_memory(file, own)
@@ -130,13 +131,18 @@ if (result := os.fork()) == 0:
         map_it(pool, lambda: victim.execute("read()"), "callers-own")
         with paused(pool.agents[0]):  # or its fence might come first
             with paused(pool.devices[0]):
-                victim.begin("read()")
+                victim.execute("threading.Thread(target=read).start()")
                 time.sleep(0.2)
-                victim.kill()
+                if end == "kill":
+                    victim.kill()
+                else:
+                    victim.begin(f"os.execve('/bin/sleep', ['sleep', '{PATIENT}'], {{}})")
+                    wait_until(lambda: Path(f"/proc/{victim.pid}/cmdline").read_text().startswith("sleep"))
                 own[:] = bytes(SIZE)
             assert not watch(lambda: own.find(b"x", 0) >= 0, 0.5)
     finally:
         os.kill(child, signal.SIGKILL)
+        victim.kill()
         os.close(file)
 
 
