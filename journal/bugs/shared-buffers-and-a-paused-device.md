@@ -6,3 +6,6 @@ A tester found both on real processes, within a quarter of an hour of the featur
 Now the worker sends its pidfd, and the device polls that too. `SO_PEERCRED` would have needed no message, but names no process in another container.
 
 **Dropped buffers piled up.** Each new buffer was offered though the earlier offers were unanswered, and an offer keeps its file. A worker held 2.8 GiB within 3 s, and closing them stalled another host for 0.8 s on the device's return. Now a link has one unanswered offer at most.
+
+**The pidfd was not enough.** A later tester ended the worker by `exec`, which a pidfd outlives, and the old read landed in 10 tries of 20. The worker now sends a pipe in its place, whose other end closes on `exec` and in forked children.
+The life lock and the cache's link each had their own list of such descriptors. All three now use `UnforkedFd`.

@@ -84,7 +84,7 @@ void AgentLink::Parts::take_lock(Letter& letter) {
 }
 
 void AgentLink::Parts::receive() {
-  std::unique_lock no_forks = LifeLock::hold_off_forks();
+  std::unique_lock no_forks = UnforkedFd::hold_off_forks();
   std::optional<Letter> letter = collect(socket);
   if (!letter) return;
   if (letter->type != "lock") no_forks.unlock();

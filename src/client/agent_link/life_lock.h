@@ -4,26 +4,18 @@
 // its code reads the file and closes it. A forked child would share it, and so closes its copy.
 #pragma once
 
-#include <mutex>
-
-#include "core/base/system.h"
+#include "core/base/unforked_fd.h"
 
 namespace tenure::agent {
 
 class LifeLock {
  public:
-  LifeLock();
-  LifeLock(const LifeLock&) = delete;
-  LifeLock& operator=(const LifeLock&) = delete;
-  ~LifeLock();
-
-  // Hold this from before the file is received until it is taken, or a child could keep a copy.
-  static std::unique_lock<std::mutex> hold_off_forks();
   // Drops any earlier lock. False, with errno, if it cannot be had.
+  // REQUIRES: forks have been held off since before the file was received.
   bool take(Fd file);
 
  private:
-  Fd file_;
+  UnforkedFd file_;
 };
 
 }  // namespace tenure::agent

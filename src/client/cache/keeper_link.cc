@@ -3,13 +3,10 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
-#include <pthread.h>
 #include <unistd.h>
 
-#include <set>
 #include <thread>
 
-#include "core/base/mutex.h"
 #include "core/config/process.h"
 #include "core/net/socket.h"
 
@@ -21,26 +18,6 @@ using Path = std::filesystem::path;
 // A keeper does not start while the last one is still ending.
 constexpr Duration kStartAgainAfter = 1s;
 constexpr Duration kPollFor = 100us;  // the keeper usually answers sooner than a sleeping thread can be woken
-
-// A forked child closes every link, or it would keep the reservations and capacities of a parent that has
-// died.
-struct OpenLinks {
-  Mutex mutex;
-  std::set<Fd*> sockets ABSL_GUARDED_BY(mutex);
-};
-
-OpenLinks& open_links() {
-  static OpenLinks* const kLinks = [] {
-    pthread_atfork([]() ABSL_NO_THREAD_SAFETY_ANALYSIS { open_links().mutex.lock(); },
-                   []() ABSL_NO_THREAD_SAFETY_ANALYSIS { open_links().mutex.unlock(); },
-                   []() ABSL_NO_THREAD_SAFETY_ANALYSIS {
-                     for (Fd* socket : open_links().sockets) *socket = {};
-                     open_links().mutex.unlock();
-                   });
-    return new OpenLinks;
-  }();
-  return *kLinks;
-}
 
 // The process ends as soon as the keeper that it starts has detached, or has found another.
 cluster::Child start_keeper(const std::vector<std::string>& command, const Path& log) try {
@@ -55,10 +32,9 @@ cluster::Child start_keeper(const std::vector<std::string>& command, const Path&
 }  // namespace
 
 KeeperLink::KeeperLink(const Path& agent_socket) {
-  OpenLinks& links = open_links();
-  const MutexLock lock(links.mutex);
+  const auto no_forks = UnforkedFd::hold_off_forks();
   try {
-    socket_ = net::connect_unix(keeper_file(agent_socket, "sock"));
+    socket_.keep(net::connect_unix(keeper_file(agent_socket, "sock")));
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::wrong_protocol_type) {
       throw std::runtime_error(
@@ -68,14 +44,6 @@ KeeperLink::KeeperLink(const Path& agent_socket) {
       throw;
     throw NoKeeper(error.what());
   }
-  links.sockets.insert(&socket_);
-}
-
-KeeperLink::~KeeperLink() {
-  OpenLinks& links = open_links();
-  const MutexLock lock(links.mutex);
-  links.sockets.erase(&socket_);
-  socket_ = {};
 }
 
 std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
@@ -103,7 +71,7 @@ std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::
 bool KeeperLink::send(const KeeperRequest& request, ByteView items) {
   Bytes message = copy_of(bytes_of(request));
   append(message, items);
-  return net::send_message(socket_, text_of(message));
+  return net::send_message(socket_.fd(), text_of(message));
 }
 
 bool KeeperLink::post(const KeeperRequest& request, ByteView items) {
@@ -115,7 +83,7 @@ bool KeeperLink::post(const KeeperRequest& request, ByteView items) {
 
 unsigned KeeperLink::take_replies() {
   for (; posted_ > 0; --posted_) {
-    const std::optional<net::Message> reply = net::receive_message(socket_);
+    const std::optional<net::Message> reply = net::receive_message(socket_.fd());
     if (!reply || reply->text.empty()) break;
   }
   return posted_;
@@ -132,7 +100,7 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
   }
   for (const Instant deadline = now + timeout; sent; now = Instant::clock::now()) {
     if (has_reply(std::clamp<Duration>(deadline - now, 0s, kInterruptCheck))) {
-      std::optional<net::Message> reply = net::receive_message(socket_);
+      std::optional<net::Message> reply = net::receive_message(socket_.fd());
       if (!reply || reply->text.empty()) break;
       return std::move(reply->text);
     }
@@ -142,7 +110,7 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
 }
 
 bool KeeperLink::has(int16_t event, Duration wait) const {
-  pollfd polled{.fd = socket_.get(), .events = event};
+  pollfd polled{.fd = socket_.fd().get(), .events = event};
   return poll(&polled, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count())) > 0;
 }
 

@@ -10,6 +10,7 @@
 #include "client/cache/messages.h"
 #include "core/base/bytes.h"
 #include "core/base/system.h"
+#include "core/base/unforked_fd.h"
 #include "core/net/spinner.h"
 
 namespace tenure::cache {
@@ -31,7 +32,6 @@ class KeeperLink {
   static std::unique_ptr<KeeperLink> starting(const std::filesystem::path& agent_socket,
                                               std::vector<std::string> command, Duration timeout,
                                               const Interrupted& interrupted);
-  ~KeeperLink();
 
   // The reply, which holds one or more of T.
   template <typename T>
@@ -56,7 +56,7 @@ class KeeperLink {
   std::string exchange(const KeeperRequest& request, ByteView items, Duration timeout,
                        const Interrupted& interrupted);
 
-  Fd socket_;
+  UnforkedFd socket_;  // or a child would keep the reservations and capacities of a parent that has died
   net::Spinner spinner_;
   unsigned posted_ = 0;  // and not yet answered
 };

@@ -38,8 +38,8 @@ struct Board {
   // answers once. After that, a byte of kWithdrawal plus its number frees it for another offer.
   static constexpr uint8_t kOffer = 64;
   static constexpr uint8_t kWithdrawal = 128;
-  // Comes with the worker's pidfd, before an offer. A forked child keeps the socket open after its death.
-  static constexpr uint8_t kProcess = 192;
+  // Comes before any offer, with a pipe that ends with the worker. A forked child keeps the socket open.
+  static constexpr uint8_t kLifeline = 192;
   struct Window {
     std::atomic<uint64_t> offset;
     std::atomic<uint64_t> size;

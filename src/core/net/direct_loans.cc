@@ -1,8 +1,5 @@
 #include "core/net/direct_loans.h"
 
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <ranges>
 
 #include "core/net/leash.h"
@@ -26,8 +23,6 @@ bool all_parts(const Loan& loan, const auto& is_good) {
 
 }  // namespace
 
-Fd own_pidfd() { return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0))); }
-
 DirectLoans::DirectLoans(Runtime& runtime, Pipe& pipe)
     : runtime_(runtime), socket_(pipe.socket()), board_(pipe.ring()->board()) {
   board_->reach = reachable_cores();
@@ -45,6 +40,16 @@ bool DirectLoans::reach(const Loan& loan) {
   const size_t parts = loan.body.size() + loan.place.size();
   return size_of_all(loan.body) + size_of_all(loan.place) >= parts * kLeastPart &&
          all_parts(loan, [this](ByteView part) { return spot_of(part).has_value(); });
+}
+
+bool DirectLoans::send_lifeline() try {
+  const auto no_forks = UnforkedFd::hold_off_forks();
+  PipeEnds ends = make_pipe();
+  if (send_some(socket_, bytes_of(Board::kLifeline), ends.reading) <= 0) return false;
+  lifeline_.keep(std::move(ends.writing));
+  return true;
+} catch (const std::system_error&) {
+  return false;  // the ring needs no descriptor
 }
 
 std::optional<Spot> DirectLoans::spot_of(ByteView part) {
@@ -71,8 +76,7 @@ void DirectLoans::offer(ByteView part) {
   if (window == windows_.size() ||
       std::ranges::any_of(std::views::iota(size_t{0}, windows_.size()), is_unanswered))
     return;
-  const Fd process = own_pidfd();
-  if (!process || send_some(socket_, bytes_of(Board::kProcess), process) <= 0) return;
+  if (!lifeline_.fd() && !send_lifeline()) return;
   board_->windows[window].offset = region->offset;
   board_->windows[window].size = region->bytes.size();
   board_->windows[window].answer = Board::Answer::kNone;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/base/owning_process.h"
+#include "core/base/unforked_fd.h"
 #include "core/net/direct.h"
 #include "core/net/pipe.h"
 #include "core/net/regions.h"
@@ -12,8 +13,6 @@
 #include "core/runtime/runtime.h"
 
 namespace tenure::net {
-
-Fd own_pidfd();  // none if the system refuses
 
 class DirectLoans {
  public:
@@ -41,6 +40,7 @@ class DirectLoans {
   };
 
   std::optional<Spot> spot_of(ByteView part);
+  bool send_lifeline();
   void offer(ByteView part);
   bool tell(size_t window, const Fd& file) const;
   void withdraw_unwanted();
@@ -50,6 +50,7 @@ class DirectLoans {
   const Fd& socket_;
   const std::shared_ptr<Board> board_;
   const OwningProcess process_;
+  UnforkedFd lifeline_;
   std::array<std::shared_ptr<Region>, std::tuple_size_v<decltype(Board::windows)>> windows_;
   std::deque<Lent> lent_;
   uint8_t next_leash_ = 0;

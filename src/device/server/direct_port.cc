@@ -44,11 +44,11 @@ ssize_t DirectPort::read_socket() {
   for (ssize_t index = 0; index < got; ++index) {
     const size_t number = bytes[index] % windows_.size();
     Fd sent = index == got - 1 ? std::exchange(file, {}) : Fd();
-    if (bytes[index] == net::Board::kProcess && sent)
-      process_ = std::make_shared<Fd>(std::exchange(sent, {}));
+    if (bytes[index] == net::Board::kLifeline && sent)
+      lifeline_ = std::make_shared<Fd>(std::exchange(sent, {}));
     if (bytes[index] - number == net::Board::kWithdrawal) windows_[number] = nullptr;
     if (bytes[index] - number != net::Board::kOffer) continue;
-    windows_[number] = sent && process_ ? Window::open(std::move(sent), board_, number) : nullptr;
+    windows_[number] = sent && lifeline_ ? Window::open(std::move(sent), board_, number) : nullptr;
     if (!windows_[number]) board_->windows[number].answer = net::Board::Answer::kRefused;
   }
   return got;
@@ -86,9 +86,9 @@ Status DirectPort::copy(Op op, const Request& request, device::Stretches parts) 
     }
   }
   // A worker that was killed has revoked nothing, and its file may serve another by now.
-  copy.may_go_on = [socket = socket_for_copiers_, process = process_, named = std::move(named)] {
+  copy.may_go_on = [socket = socket_for_copiers_, lifeline = lifeline_, named = std::move(named)] {
     std::array ended{pollfd{.fd = socket->get(), .events = 0},
-                     pollfd{.fd = process ? process->get() : -1, .events = POLLIN}};
+                     pollfd{.fd = lifeline ? lifeline->get() : -1, .events = POLLIN}};
     return *socket && poll(ended.data(), ended.size(), 0) <= 0 &&
            std::ranges::all_of(named, &Window::is_whole);
   };

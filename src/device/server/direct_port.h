@@ -34,7 +34,7 @@ class DirectPort {
 
   const Fd& socket_;
   std::shared_ptr<const Fd> socket_for_copiers_;
-  std::shared_ptr<const Fd> process_;  // the worker's pidfd
+  std::shared_ptr<const Fd> lifeline_;
   const std::shared_ptr<net::Board> board_;
   std::array<std::shared_ptr<const Window>, std::tuple_size_v<WindowSizes>> windows_;
   bool has_failed_ = false;

@@ -10,7 +10,6 @@
 #include <future>
 #include <random>
 
-#include "core/net/direct_loans.h"
 #include "core/net/leash.h"
 #include "core/net/regions.h"
 #include "core/runtime/loan.h"
@@ -315,9 +314,10 @@ TEST_P(DirectTest, OnlyWholeFilesInMemoryAreMappedAndOnlyForAWorkerThatCanStopAC
     return board->windows[0].answer.load();
   };
   board->reach = net::reachable_cores();
-  EXPECT_EQ(offer(file_.fd, 1, kPage), Answer::kRefused);  // it has not named its process
+  EXPECT_EQ(offer(file_.fd, 1, kPage), Answer::kRefused);  // it has sent no lifeline
   board->reach = {};
-  net::send_some(client.pipe->socket(), bytes_of(net::Board::kProcess), net::own_pidfd());
+  const PipeEnds lifeline = make_pipe();
+  net::send_some(client.pipe->socket(), bytes_of(net::Board::kLifeline), lifeline.reading);
   EXPECT_EQ(offer(file_.fd, 0, kPage), Answer::kRefused);
   board->reach = net::reachable_cores();
   EXPECT_EQ(offer(file_.fd, 1, kPage), Answer::kMapped);
