@@ -1,6 +1,7 @@
 """Reserves. The other checks judge each claim that is taken from one as any other."""
 
 import bisect
+import itertools
 from collections import defaultdict
 
 from check_contents import readings
@@ -12,6 +13,7 @@ IDLE = 5.0  # a reserve empties when nothing has been taken for so long
 YIELDS = 2.0  # and within this, when its blocks are wanted
 MOST = 0.02  # of a contested pool, for all reserves together
 LOOK = 0.25  # a worker records what its reserve has at least this often
+GRIP = 0.05  # a thread may refer to the reserve for this long before and after its call, apart from stalls
 
 
 @promise
@@ -53,11 +55,29 @@ def last_uses(case):
     return found
 
 
+def lingering(case):
+    """Each reserve that was replaced but not closed, and when another thread may have kept it open."""
+    found = []
+    for process in {note.process for note in case.history.calls("in_hand")}:
+        stalls = case.excuses.stalls(process)
+        changes = (call for call in process.calls if call.op in ("reserve", "close_reserve"))
+        for old, new in itertools.pairwise(changes):
+            if old.ok and old.op == new.op == "reserve":
+                replaced = stalls.after(new.end, GRIP)
+                ends = (c.end for c in process.calls if c.op in ("claim", "take") and c.start < replaced)
+                found.append((process, new.start, stalls.after(max(ends, default=0), GRIP)))
+    return found
+
+
 @promise
 def idle_reserves_empty(case):
     """A reserve never has more than its ceiling, and it empties when nothing is taken for 5 s."""
     for call, last in case.derive(last_uses):
-        if call.value > call.ceiling:
+        # A worker's reserves share one stock, so their ceilings add up.
+        others = sum(
+            of is call.process and start < call.start < end for of, start, end in case.derive(lingering)
+        )
+        if call.value > (1 + others) * call.ceiling:
             yield verdict(False, "it has more than its ceiling", call)
         elif call.start > case.excuses.stalls(call.process).after(last, IDLE + 2):
             yield verdict(not call.value, f"nothing had been taken since {last:.6f}", call)

@@ -1630,6 +1630,34 @@ def idle_reserve_stays(s, bad):
     s.a.call("in_hand", value=int(bad), ceiling=4)
 
 
+def replace_reserve_during_a_claim(s, lasts=0.5, closes=False, in_hand=8):
+    s.a.call("reserve")
+    s.a.claim(1)
+    s.a.records[-1]["end"] += lasts
+    if closes:
+        s.a.call("close_reserve")
+    s.a.call("reserve")
+    s.wait(0.2)
+    s.a.call("in_hand", value=in_hand, ceiling=4)
+    s.wait(8)
+    s.a.call("in_hand", value=0, ceiling=4)
+
+
+@story("idle-reserves-empty")
+def call_keeps_a_dropped_reserve_open(s, bad):
+    replace_reserve_during_a_claim(s, lasts=0.1 if bad else 0.5)
+
+
+@story("idle-reserves-empty")
+def call_keeps_no_closed_reserve_open(s, bad):
+    replace_reserve_during_a_claim(s, closes=bad)
+
+
+@story("idle-reserves-empty")
+def two_reserves_pass_both_ceilings(s, bad):
+    replace_reserve_during_a_claim(s, in_hand=8 + bad)
+
+
 @story("reserves-stay-small")
 def reserve_stays_in_a_full_pool(s, bad):
     for _ in range(20):
