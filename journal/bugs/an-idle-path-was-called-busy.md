@@ -13,4 +13,4 @@ Runs that passed had up to 50 such refusals of accesses with 0.5 s, which the ch
 `bulk_channel_test.cc` has a test for each, on the simulated clock.
 
 **The check** excused a timeout by a second of stalls during the call. A refusal comes at once, so that never applied to one, however starved its worker was.
-It now looks for that second in the half timeout before the refusal, which is what the forecast goes by.
+It now looks for that second in the half timeout before the refusal, and leaves the longest stall out, as the forecast does. A first version counted that one too, and so excused what the forecast rules out.

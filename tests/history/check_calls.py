@@ -113,15 +113,26 @@ def no_crash(case):
             yield verdict(right, "its tape ends here, with no fault to explain it", last)
 
 
+def stalled_for(case, call):
+    """A refusal as busy goes by the pace of the last half timeout, apart from its longest stall."""
+    stalls = case.excuses.stalls(call.process)
+    during = stalls.measure(call.start, call.end)
+    if call.detail != "busy":
+        return during
+    since = call.end - call.timeout / 2
+    # As they were recorded, since those of a starved worker run together.
+    meters = (each for each in case.history.processes if each.role == "machine" or each is call.process)
+    lengths = (min(end, call.end) - max(start, since) for each in meters for start, end in each.stalls)
+    return max(during, stalls.measure(since, call.end) - max([0, *lengths]))
+
+
 def judge_answers(case, wanted):
     excuses = case.excuses
     for call in case.history.calls("claim", "take", "release", "read", "write"):
         if call.timeout < 3 or call.error == "no return" or not wanted(call):
             continue
         if not excuses.host_disturbed(call.head).touches(call.earliest, call.latest):
-            # A refusal as busy goes by the pace of the last half timeout, so its stalls come before it.
-            since = min(call.start, call.end - call.timeout / 2) if call.detail == "busy" else call.start
-            failed = call.error == "Unavailable" and excuses.stalls(call.process).measure(since, call.end) < 1
+            failed = call.error == "Unavailable" and stalled_for(case, call) < 1
             yield verdict(not failed, "nothing was wrong on its path", call)
 
 

@@ -837,8 +837,17 @@ def unanswered(s, bad):
 @story("healthy-hosts-served")
 def refused_as_busy_after_stalls(s, bad):
     claim = s.a.claim(1)
-    s.a.stall(s.now, s.wait(1.2))
+    for _ in range(12):
+        s.a.stall(s.now, s.wait(0.1))
     s.wait(0.6 * bad)
+    s.a.read(claim, error="Unavailable", detail="busy")
+
+
+@story("healthy-hosts-served")
+def refused_as_busy_after_one_stall(s, bad):
+    claim = s.a.claim(1)
+    for seconds in [1.2] if bad else [0.1] * 12:
+        s.a.stall(s.now, s.wait(seconds))
     s.a.read(claim, error="Unavailable", detail="busy")
 
 
