@@ -27,6 +27,10 @@ struct Arrival {
   bool is_stripe = false;
 };
 
+// What the calling thread's latest turn cost. If it lost its core meanwhile, that was not the client's doing,
+// and to charge it would shut the account out until every other had been served for as long.
+Duration cost_of_turn(Instant began, Instant ended);
+
 class Lane {
  public:
   struct Turn {
@@ -36,7 +40,8 @@ class Lane {
   };
 
   // `cuts` may be null.
-  Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts);
+  Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts,
+       decltype(&cost_of_turn) cost = cost_of_turn);
   ~Lane() { stop(); }
 
   // The lanes that bulk connections move between, so that no small access waits behind another's large one.
@@ -67,6 +72,13 @@ class Lane {
   const Tally& tally() const { return tally_; }
 
  private:
+  // Connections that stream have one, and all others another. The two get equal time, as in a worker, so no
+  // number of single pieces can starve a long transfer.
+  struct Line {
+    FairQueue accounts;
+    FairQueue::Share share;
+  };
+
   struct Client {
     Client(Arrival& arrival, Lane& lane)
         : home(&lane),
@@ -75,7 +87,8 @@ class Lane {
           on_roster(std::move(arrival.place)) {}
 
     std::atomic<Lane*> home;
-    FairQueue::Share* share = nullptr;
+    Line* line = nullptr;
+    FairQueue::Share* share = nullptr;  // in that line
     Connection connection;
     const std::unique_ptr<Roster::Entry> on_roster;
     std::list<Client>::iterator place;
@@ -107,6 +120,7 @@ class Lane {
   void open_mail();
   void ring_clients(const Mail& mail);
   void watch(Client& client);
+  void choose_line(Client& client);
   void activate(Client& client);
   bool is_cut(Client& client);
   void serve_round(Instant now);
@@ -117,13 +131,14 @@ class Lane {
   DeviceTime settle(Client& client);
   Lane* better_lane(Client& client, Instant now);
   void hand_over(Client& client, Lane& to, Instant now);
-  unsigned load(Instant now) const { return now < load_until_.load() ? load_.load() : 0; }
+  unsigned load(Instant now) const;
   void set_load(unsigned movers, Instant now);
 
   const device::Lane index_;
   const Purpose purpose_;
   BufferBudget& buffers_;
   const net::Cuts* const cuts_;
+  const decltype(&cost_of_turn) cost_;
   Backend* backend_ = nullptr;
   const Kin* kin_ = nullptr;
   bool runs_transfers_ = true;
@@ -133,7 +148,9 @@ class Lane {
   std::vector<Client*> active_;  // those that epoll alone would not bring back in time
   std::vector<Client*> polled_;  // rings that it looks at, in place of being rung
   bool news_ = false;            // a client has been activated since the last round
-  FairQueue queue_;
+  Line singles_;
+  Line streams_;
+  FairQueue lines_;
   Instant next_work_ = Instant::max();
   Instant sockets_busy_until_{};
   Instant sockets_seen_{};
@@ -148,6 +165,7 @@ class Lane {
   std::atomic<size_t> connections_ = 0;
   std::atomic<unsigned> load_ = 0;  // its movers, as other lanes see them
   std::atomic<Instant> load_until_{};
+  std::atomic<unsigned> waiting_ = 0;  // for a turn
 };
 
 }  // namespace tenure::server
