@@ -25,7 +25,7 @@ add_test(NAME simulation_replays COMMAND tenure-sim --seeds 50 --jobs 2 --twice)
 add_test(NAME simulation_long COMMAND tenure-sim --seeds 200000 --counts)
 add_test(NAME simulation_many_devices COMMAND tenure-sim --many-devices --seeds 100 --jobs 4)
 add_test(NAME simulation_many_full_devices
-         COMMAND tenure-sim --many-devices --only-full-pool --also 587,598,883 --seeds 1 --jobs 2)
+         COMMAND tenure-sim --many-devices --only-full-pool --also 100,587,598,883,885 --seeds 1 --jobs 2)
 add_test(NAME simulation_many_devices_long COMMAND tenure-sim --many-devices --seeds 5000)
 set_tests_properties(simulation_long simulation_many_devices_long PROPERTIES LABELS long TIMEOUT 14400)
 
