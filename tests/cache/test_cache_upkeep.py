@@ -6,8 +6,9 @@ import stat
 import struct
 import subprocess
 import sys
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -62,9 +63,22 @@ def test_gets_that_share_a_slow_link_hit_as_long_as_it_moves(tapped, open_cache)
     cluster, tap = tapped()
     value = value_of("key", BLOCK)
     assert open_cache(cluster).set("key", value)
-    cache = open_cache(cluster, timeout=1)
-    with tap.condition("slow", "worker"), ThreadPoolExecutor(32) as threads:
-        assert all(threads.map(lambda _: cache.get("key") == value, range(32)))
+    timeout = 5
+    cache = open_cache(cluster, timeout=timeout)
+    tap.delay = 0.25  # so their 256 pieces take over two timeouts, even on five connections
+    start = threading.Barrier(33)
+
+    def get():
+        start.wait()
+        began = time.monotonic()
+        return cache.get("key") == value, time.monotonic() - began
+
+    with ThreadPoolExecutor(32) as threads, tap.condition("slow", "worker"):
+        gets = [threads.submit(get) for _ in range(32)]
+        start.wait()
+        wait(gets, 2.2 * timeout)
+    hits, times = zip(*(each.result() for each in gets), strict=True)
+    assert all(hits) and max(times) > timeout
 
 
 def test_a_keeper_releases_what_an_earlier_one_left_under_its_tag(one_cluster, open_cache):

@@ -95,7 +95,7 @@ class Link:
             time.sleep(0.01)
         if self.tap.suffers(self, "slow"):
             peer.sendall(data[:5])
-            time.sleep(0.03)
+            time.sleep(self.tap.delay)
             data = data[5:]
         peer.sendall(data)
 
@@ -113,6 +113,7 @@ class Wiretap:
         self.links = []
         self.traps = []
         self.conditions = []
+        self.delay = 0.03  # of each request, and each part of the replies, on a slow link
         self.lock = threading.Lock()
         self.listener = socket.create_server(("127.0.0.1", 0))
         device = cluster.config["device"][index]
