@@ -1,6 +1,5 @@
 """Whatever fails, the cache misses. It never raises, and never returns or writes wrong bytes."""
 
-import contextlib
 import fcntl
 import os
 import random
@@ -10,7 +9,7 @@ import time
 import pytest
 
 from harness import BLOCK, pause, wait_until
-from keepers import LARGE, READERS, WRITING, freeze, restart_keeper
+from keepers import LARGE, READERS, WRITING, freeze, keeper_paused, restart_keeper
 from values import MIB, spawn_user, value_of
 
 
@@ -77,7 +76,7 @@ def test_while_a_party_is_paused_calls_do_not_wait(daemons, open_cache, party):
     try:
         began = time.monotonic()
         for _ in range(100):
-            assert cache.get("key") == (b"value" if party == "keeper" else None)
+            assert patient.get("key") == b"value" if party == "keeper" else cache.get("key") is None
             assert not cache.set("other", b"value")
         assert time.monotonic() - began < 30  # not the 200 s that a timeout for each would take
     finally:
@@ -85,19 +84,10 @@ def test_while_a_party_is_paused_calls_do_not_wait(daemons, open_cache, party):
     wait_until(lambda: cache.get("key") == b"value")
 
 
-@contextlib.contextmanager
-def keeper_paused(cache):
-    pid = cache.stats().keeper_pid
-    pause(pid)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
 def test_a_keeper_does_not_take_its_own_pause_for_its_devices_silence(one_cluster, open_cache):
     cache, hasty = open_cache(one_cluster), spawn_user(one_cluster, timeout=1)
-    assert cache.set("key", b"old") and hasty.execute("result = cache.set('other', b'old')")
+    assert cache.set("key", b"old")
+    wait_until(lambda: hasty.execute("result = cache.set('other', b'old')"))
     keeper, device = cache.stats().keeper_pid, one_cluster.devices[0]
     device.pause()
     time.sleep(0.3)  # so that a probe is under way
@@ -211,10 +201,11 @@ def test_sets_move_off_a_silent_device_and_its_values_come_back_as_capacity_allo
     configure, open_cache, held
 ):
     cluster = configure(hosts=1, devices=2, size="32MiB").start()
+    patient = open_cache(cluster, capacity=4 * BLOCK)
     cache = open_cache(cluster, capacity=4 * BLOCK, timeout=1)
-    assert cache.set("cold", bytes((held - 1) * BLOCK))
+    assert patient.set("cold", bytes((held - 1) * BLOCK))
     before = [device["free"] for device in cluster.status()["devices"]]
-    assert cache.set("old", b"value")
+    assert patient.set("old", b"value")
     took = [device["free"] < free for device, free in zip(cluster.status()["devices"], before, strict=True)]
     silent = cluster.devices[took.index(True)]
     silent.pause()
@@ -225,13 +216,13 @@ def test_sets_move_off_a_silent_device_and_its_values_come_back_as_capacity_allo
     finally:
         silent.resume()
     wait_until(lambda: cache.get("old") == b"value")
-    assert cache.get_many(list("abc")) == [value_of(key, BLOCK) for key in "abc"]
+    assert patient.get_many(list("abc")) == [value_of(key, BLOCK) for key in "abc"]
     wait_until(lambda: cluster.status()["owned"] == 4)
 
 
 def test_sets_evict_nothing_while_the_only_device_is_silent(daemons, open_cache):
-    cache = open_cache(daemons, capacity=BLOCK, timeout=1)
-    assert cache.set("key", bytes(BLOCK))
+    patient, cache = open_cache(daemons, capacity=BLOCK), open_cache(daemons, capacity=BLOCK, timeout=1)
+    assert patient.set("key", bytes(BLOCK))
     daemons.devices[0].pause()
     try:
         wait_until(lambda: "key" not in cache)

@@ -1,10 +1,11 @@
 """What tests do to a cache's keeper and its index."""
 
+import contextlib
 import os
 import signal
 import struct
 
-from harness import BLOCK, is_running, wait_until
+from harness import BLOCK, is_running, pause, wait_until
 
 LARGE = 12 * BLOCK  # far more than a transfer has under way at once
 ENTRIES_OFFSET = 0x1008000  # in the index, as docs/formats/cache-keeper.md says
@@ -36,6 +37,16 @@ def stop_keeper(cache):
     cache.close()
     os.kill(pid, signal.SIGTERM)
     return lambda: wait_until(lambda: not is_running(pid))
+
+
+@contextlib.contextmanager
+def keeper_paused(cache):
+    pid = cache.stats().keeper_pid
+    pause(pid)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 def restart_keeper(cluster, cache):
