@@ -38,6 +38,16 @@ def test_init_lists_the_keeper_of_a_host_that_shares_its_cache(tmp_path):
     assert {m["name"]: m["units"] for m in said["machines"]}["gpu-2"] == ["tenure-agent@1", "tenure-cache@1"]
 
 
+@pytest.mark.parametrize("outsiders", [0, 1, 2])
+def test_a_new_host_shares_its_cache_only_if_all_others_do(tmp_path, outsiders):
+    run(TENURE, "init", *RACK, "--share-cache", "--dir", tmp_path)
+    file = tmp_path / "cluster.toml"
+    file.write_text(file.read_text().replace("share_cache = true\n", "", outsiders))
+    said = run(TENURE, "host", "add", "gpu-3", "--force", "--dir", tmp_path).stdout
+    added = tomllib.loads((tmp_path / "machines/pool-b/cluster.toml").read_text())["host"][2]
+    assert {added.get("share_cache", False), "tenure-cache@2" in said, "devices'" in said} == {outsiders == 0}
+
+
 def test_init_gives_each_machine_only_its_own_keys(tmp_path):
     said = json.loads(run(TENURE, "init", *RACK, "--dir", tmp_path, "--json").stdout)
     assert keys_by_machine(tmp_path) == {

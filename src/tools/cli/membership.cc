@@ -116,13 +116,23 @@ std::string bring_up(Config config, const std::vector<HostConfig>& hosts, const 
 }
 
 std::string bring_up(const Config& config, const HostConfig& host) {
-  return bring_up(config, {host}, host.name, fmt::format("tenure-agent@{}", raw(host.head)));
+  std::string units = fmt::format("tenure-agent@{}", raw(host.head));
+  if (host.share_cache) units += fmt::format(" and tenure-cache@{}", raw(host.head));
+  return bring_up(config, {host}, host.name, units);
 }
 
 // Managers watch the hosts that their own file lists.
 std::string_view tell_managers(const Config& config) {
   return cluster::machine_folder(config, "").empty() ? ""
                                                      : " Copy cluster.toml to the managers' machines too.";
+}
+
+// Devices admit the members that their own file lists.
+std::string tell_of_sharing(const Config& config, const HostConfig& host) {
+  if (!host.share_cache) return "";
+  const bool is_rack = !cluster::machine_folder(config, "").empty();
+  return fmt::format(" Like all other hosts, it is a member of the pool-wide cache{}.",
+                     is_rack ? ", once the devices' machines have that file" : "");
 }
 
 nlohmann::json describe(const Config& config, const HostConfig& host) {
@@ -175,8 +185,9 @@ int add_host(const Common& common, const MembershipFlags& flags) {
   });
   if (const auto agent = before.agent(head)) kill(*agent, SIGKILL);
   report(common, describe(config, host),
-         fmt::format("Added {} as head {}. {}{}", host.name, raw(host.head),
-                     member.complete() ? bring_up(config, host) : "", tell_managers(config)));
+         fmt::format("Added {} as head {}. {}{}{}", host.name, raw(host.head),
+                     member.complete() ? bring_up(config, host) : "", tell_managers(config),
+                     tell_of_sharing(config, host)));
   return member.conclude();
 }
 
