@@ -27,4 +27,15 @@ While it bequeaths, and for 2 s more, it erases but promises nothing, since an h
 A tester then found two holes. A drained host's keeper was killed, and so left the roll, while its heir had a batch in hand: 156 of 200 deleted values came back. An heir now promises nothing until it has stored its batch.
 And an empty value lies in no block, so it outlived a ban, in which its host is off the roll. A keeper now drops those when it learns of a fence.
 
-**Still so, by reasoning:** a keeper that is paused learns of no fence, and its host's users can hit the empty values meanwhile. A host that is taken off the list of members and put back has missed the deletes in between.
+Three more were reasoned out, and then shown by tests in `tests/cache/test_shared_cache_faults.py`.
+
+| The copy that a delete missed | Fix | What lost |
+|---|---|---|
+| That of a host which was taken off the list of members and put back | The host stays on the roll, so deletes say `None` until its keeper is restarted. The next keeper may not listen, and drops the shared values | Dropping them at a denial: a paused keeper sees none, and one device with an old file would empty a member every 2 s. Raising the epochs would clear every host |
+| An empty value, hit by its own host while the keeper slept through a fence | The keeper notes in the index which eras it has seen. Users that have others pass over empty values | Giving each a byte in a block would end the special case, but changes the index that 0.4.0 shares |
+| An empty value, whose keeper slept while each device in turn lost its memory | The keeper drops them once no device is left at which it has listened | Dropping them with any one device loses values for nothing |
+
+`model/deletes.pml` has all of these rules. **It holds for an empty value only under two assumptions,** which the code does not ensure. Without them it shows two races, which no run has:
+
+- The keeper has listened at only one device, which loses its memory. A delete passes, and the keeper first listens at another before it hears of the loss. A test that killed the other device meanwhile, and paused the keeper and its agent, got only misses.
+- Between one delete's loads of two rolls, which are sent together, the keeper gets back on one and is taken off the other.

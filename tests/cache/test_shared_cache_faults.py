@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from faults import dead, paused
-from harness import pause, wait_until, watch
-from keepers import restart_keeper, stop_keeper
+from harness import wait_until, watch
+from keepers import keeper_paused, restart_keeper, stop_keeper
 from sharing import HeldGet, spawn_member, start_members
 from snapshots import lost_past
 from values import KIB, MIB, value_of
@@ -44,13 +44,12 @@ def held(members, holder, asker, tmp_path):
 
 
 @contextlib.contextmanager
-def keeper_paused(cache):
-    pid = cache.stats().keeper_pid
-    pause(pid)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
+def first_host_no_member(cluster):
+    file = cluster.dir / "cluster.toml"
+    before = file.read_text()
+    file.write_text(before.replace("share_cache = true", "share_cache = false", 1))
+    yield
+    file.write_text(before)
 
 
 def shares_again(holder, asker):
@@ -111,6 +110,41 @@ def test_an_empty_value_does_not_outlive_a_ban(members, holder, asker):
     members.tenure("ban", 0)
     wait_until(lambda: asker.delete("key") is False)
     members.tenure("unban", 0)
+    shares_again(holder, asker)
+    assert (holder.get("key"), asker.get("key")) == (None, None)
+
+
+def test_an_empty_value_does_not_outlive_a_fence_that_its_keeper_sleeps_through(members, holder, asker):
+    assert holder.set("key", b"")
+    with keeper_paused(holder):
+        members.tenure("fence", 0)
+        wait_until(lambda: asker.delete("key") is False)
+        shares_again(asker, holder)
+        assert (holder.get("key"), holder.exists("key")) == (None, False)
+    shares_again(holder, asker)
+    assert (holder.get("key"), asker.get("key")) == (None, None)
+
+
+def test_an_empty_value_does_not_outlive_every_device_that_knew_its_keeper(members, holder, asker):
+    assert holder.set("key", b"")
+    with keeper_paused(holder):
+        for device in members.devices:
+            with dead(device):
+                device.wipe_memory()
+            members.wait_attached()
+            spawn_member(members, 1).kill()  # which passes the epoch on
+        wait_until(lambda: asker.delete("key") is False)
+    shares_again(holder, asker)
+    assert (holder.get("key"), asker.get("key")) == (None, None)
+
+
+def test_a_former_member_holds_up_deletes_until_its_next_keeper_drops_its_values(members, holder, asker):
+    assert holder.set("key", b"value")
+    with first_host_no_member(members):
+        wait_until(lambda: holder.get("key") is None)
+        assert asker.delete("key") is None
+        restart_keeper(members, holder)
+        wait_until(lambda: asker.delete("key") is False)
     shares_again(holder, asker)
     assert (holder.get("key"), asker.get("key")) == (None, None)
 

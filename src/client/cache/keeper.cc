@@ -166,9 +166,10 @@ class Keeper {
     index_->for_each_entry([&](EntryId id, uint64_t word) {
       if (state::is_visible(word) && is_shared(index_->entry(id).space)) shared.emplace_back(id, word);
     });
-    if (!shared.empty() && !std::exchange(is_enrolled_, true)) enrol(worker);
+    const bool is_refused = !shared.empty() && !std::exchange(is_enrolled_, true) && !enrol(worker);
     std::map<BlockId, Permit> held = holder_.take_over();
-    if (held.empty()) std::ranges::for_each(shared, [this](EntryRef value) { index_->withdraw(value); });
+    if (held.empty() || is_refused)
+      std::ranges::for_each(shared, [this](EntryRef value) { index_->withdraw(value); });
     return held;
   }
 

@@ -180,6 +180,7 @@ struct IndexHeader {
   std::atomic<uint64_t> lacking_hints;  // a bit for each device that a set could not give one
   std::atomic<uint64_t> bequeaths;      // so a value that is erased here may be on its way to another host
   std::atomic<uint64_t> inherits;       // so one that is absent here may be on its way from another
+  std::atomic<uint64_t> eras_seen;      // their digest, once the keeper has acted on every fence before them
   // Hints, by which the keeper finds the entries that users have made invalid.
   alignas(64) std::array<std::atomic<uint64_t>, kMaxEntries / kChunkEntries / 64> erased;
   std::array<GetCounts, 64> gets;  // by core, so that readers share no cache line

@@ -61,7 +61,7 @@ KeeperRoll CacheArea::roll() {
   const MutexLock lock(enrolling_);
   for (Head head{}; raw(head) < get(memory_.superblock().heads_backed); head = head + 1) {
     Caller& keeper = memory_.tokens(head).keeper;
-    if (!keeper.is_attached() || !members_.has(keeper)) continue;
+    if (!keeper.is_attached()) continue;
     if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk ||
         get(memory_.head(head).offered) > 0) {
       roll[raw(head) / 64] |= uint64_t{1} << raw(head) % 64;

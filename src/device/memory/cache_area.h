@@ -19,6 +19,7 @@ class CacheArea {
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   void swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses);
   // Its host is on the roll while that worker lives, and then while it may have left its blocks to the next.
+  // So it is if it has ceased to be a member, since it may become one again.
   void enrol(const Caller& keeper);
   // That host has shown that the memory was restored. It may have lost a clear, so every epoch is raised.
   void note_restore(Head witness, DeviceTime now);

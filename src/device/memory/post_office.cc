@@ -84,6 +84,7 @@ GateVerdict PostOffice::run(const Call& call, const Session& session, Op op, Byt
 
 Status PostOffice::listen(const Session& session, BoxNumber number) {
   if (const Status status = gate_.check(session, Op::kListen).status; status != Status::kOk) return status;
+  const bool is_member = members_.has(Caller::of(session.identity));
   {
     const MutexLock lock(mutex_);
     LetterBox* const box = box_of(session);
@@ -96,10 +97,10 @@ Status PostOffice::listen(const Session& session, BoxNumber number) {
     stop_listening(*box);
     box->number_ = number;
     listening_[address] = box;
-    if (number == kKeepersBox) cache_area_.enrol(Caller::of(session.identity));
+    if (number == kKeepersBox && is_member) cache_area_.enrol(Caller::of(session.identity));
   }
   lanes_.drain(Lanes::Concern::kEveryone);  // a piece may be being read
-  return Status::kOk;
+  return is_member ? Status::kOk : Status::kDenied;
 }
 
 Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now, log::Record& record) {

@@ -40,6 +40,7 @@ class Desk : private Lines::Reader {
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
       lines_.begin({kPatience, kPatience, [stop] { return stop.stop_requested(); }});
+      index_.header().eras_seen = lines_.digest_of_eras();
       note_eras(lines_.prompt().any() ? lines_.eras() : std::vector<uint64_t>());
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
@@ -150,12 +151,13 @@ class Desk : private Lines::Reader {
 
 }  // namespace
 
-void enrol(Worker& worker) {
+bool enrol(Worker& worker) {
   const Instant end = Instant::clock::now() + kDefaultOfferLifetime;
   for (Lines lines(worker, std::nullopt); Instant::clock::now() < end; std::this_thread::sleep_for(kRest)) {
     lines.begin({kPatience, kPatience, [] { return false; }});
-    if (lines.prompt().any() || lines.refusal()) return;
+    if (lines.prompt().any() || lines.refusal()) return lines.prompt().any();
   }
+  return false;
 }
 
 void Lender::start() {

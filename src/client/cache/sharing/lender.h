@@ -8,8 +8,8 @@
 namespace tenure::cache {
 
 // Puts the keeper on the devices' rolls before it has a lender. It must then start one, or no erasure gets
-// its answer.
-void enrol(Worker& worker);
+// its answer. False if no device has let it listen.
+bool enrol(Worker& worker);
 
 class Lender {
  public:

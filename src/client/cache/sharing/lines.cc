@@ -33,6 +33,7 @@ class Lines::Line : private Link::Observer {
         !is_same && credential_ && next && credential_->identity.device == next->identity.device;
     if ((has_rejoined || ticket.obstacle == Status::kBanned) && all_.reader_ != nullptr)
       all_.reader_->on_fence();
+    is_known_ &= is_same;
     credential_ = next;
     endpoint_ = ticket.endpoint;
     layout_ = Layout(ticket.blocks);
@@ -44,7 +45,10 @@ class Lines::Line : private Link::Observer {
     if (link_ || !credential_ || now < dial_at_) return;
     quiet_since_ = now;
     link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
-    awaited_.push_back({this, [this](const ReplyView& reply) { listening_ = reply.status == Status::kOk; }});
+    awaited_.push_back({this, [this](const ReplyView& reply) {
+                          listening_ = reply.status == Status::kOk;
+                          is_known_ |= listening_;
+                        }});
   }
 
   void drop_letter() {
@@ -82,6 +86,7 @@ class Lines::Line : private Link::Observer {
   uint64_t era() const {
     return credential_ ? raw(credential_->identity.device) ^ raw(credential_->identity.incarnation) : 0;
   }
+  bool is_known() const { return is_known_; }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
   const Layout& layout() const { return layout_; }
@@ -165,6 +170,7 @@ class Lines::Line : private Link::Observer {
   Instant dial_at_{};
   Status obstacle_ = Status::kBroken;
   bool listening_ = false;
+  bool is_known_ = false;  // it has listened in this era
   bool in_letter_ = false;
 };
 
@@ -174,11 +180,14 @@ Lines::~Lines() = default;
 void Lines::follow_grant() {
   granted_at_ = began_;
   if (!library::GrantReader::update(worker_, grant_)) return;
+  const auto is_known = [this] { return std::ranges::any_of(lines_, &Line::is_known); };
+  const bool was_known = is_known();
   for (size_t device = 0; device < grant_.devices.size(); ++device) {
     if (device == lines_.size()) lines_.push_back(std::make_unique<Line>(*this, device));
     lines_[device]->follow(grant_.devices[device]);
     in_pool_[device] = !grant_.devices[device].removed;
   }
+  if (was_known && !is_known() && reader_ != nullptr) reader_->on_fence();
 }
 
 void Lines::begin(Waits waits, bool needs_latest_grant) {
@@ -214,6 +223,12 @@ std::vector<uint64_t> Lines::eras() const {
   std::vector<uint64_t> eras(lines_.size());
   std::ranges::transform(lines_, eras.begin(), &Line::era);
   return eras;
+}
+
+uint64_t Lines::digest_of_eras() const {
+  uint64_t digest = 0;
+  for (const auto& line : lines_) digest = digest * 0x9e3779b97f4a7c15 + line->era();
+  return digest;
 }
 
 std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) const {

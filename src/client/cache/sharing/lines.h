@@ -31,7 +31,8 @@ class Lines {
     virtual void on_break(size_t /*device*/) {}
     // No more will be read of any letter that was sent from here.
     virtual void on_fresh_start(size_t /*device*/) {}
-    // Some device has ended the host's incarnation. It may be said more than once.
+    // Some device has ended the host's incarnation, or none is left that knew it. It may be said more than
+    // once.
     virtual void on_fence() {}
   };
   using Handler = std::function<void(const ReplyView&)>;
@@ -58,6 +59,7 @@ class Lines {
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
   std::vector<uint64_t> eras() const;  // of its credentials
+  uint64_t digest_of_eras() const;
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.

@@ -44,10 +44,12 @@ struct SharedSpace::Batch {
         hints(lines, sort_out(keys, hinted, patience)) {}
 
   std::span<const KeyHash> sort_out(Keys keys, Hinted hinted, Duration patience) {
+    // No device guards an empty value, and a keeper that lags may have missed a fence, and erasures after it.
+    const bool keeper_lags = view.index && view.index->header().eras_seen != lines.digest_of_eras();
     for (size_t at = first; at < first + count; ++at) {
       const HashedKey name = names.shared(keys[at]);
-      if (auto found =
-              hinted != Hinted::kAll && view.index ? view.index->find(name, patience) : std::nullopt) {
+      auto found = hinted != Hinted::kAll && view.index ? view.index->find(name, patience) : std::nullopt;
+      if (found && (found->size > 0 || !keeper_lags)) {
         here.emplace_back(at, std::move(*found));
       } else {
         elsewhere.push_back(at);
