@@ -10,9 +10,12 @@ from values import spawn_user
 
 
 def start_members(configure, hosts=3, **shape):
+    return start_sharing(configure(hosts=hosts, **shape))
+
+
+def start_sharing(cluster):
     """No host is fenced for silence, so only a test's own faults cost values."""
-    cluster = configure(hosts=hosts, **shape)
-    for head in range(hosts):
+    for head in range(len(cluster.config["host"])):
         cluster.set_config("host", head, share_cache=True)
     cluster.start().tenure("silence", "--suspend", "1h", "--timeout", "60s")
     return cluster

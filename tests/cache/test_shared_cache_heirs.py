@@ -1,0 +1,58 @@
+"""What happens while an heir has a drained host's values in hand, and has yet to store them."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from harness import wait_until
+from sharing import start_sharing
+from values import KIB, value_of
+from wiretap import Wiretap
+
+SIZE = 20 * KIB
+
+
+@pytest.fixture
+def members(configure, open_cache):
+    """A cluster, its tap, and the shared cache of each of three hosts."""
+    cluster = configure(hosts=3, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        yield cluster, tap, [open_cache(cluster, head, shared=True) for head in range(3)]
+
+
+def test_a_deleted_value_does_not_come_back_from_the_heir_of_a_killed_keeper(members):
+    cluster, tap, (leaver, heir, other) = members
+    cluster.tenure("quota", 2, 0)
+    deleters = {"here": heir, "there": other}
+    assert all(leaver.set_many(dict.fromkeys(deleters, bytes(SIZE)))) and heir.set("own", b"value")
+    store = tap.trap("worker", "store", head=1, least=SIZE)
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    store.wait()
+    keeper = leaver.stats().keeper_pid
+    leaver.close()
+    os.kill(keeper, signal.SIGKILL)
+    cluster.tenure("host", "drain", 0)
+    deleted = [key for key, cache in deleters.items() if cache.delete(key) is not None]
+    store.let_go()
+    wait_until(lambda: other.delete("absent") is False)
+    assert not any(heir.exists_many(deleted))
+
+
+def test_an_heir_that_is_drained_too_loses_none_of_them(members):
+    cluster, tap, (leaver, *heirs) = members
+    values = {f"key-{number}": value_of(number, SIZE) for number in range(512)}  # a batch for each heir
+    assert all(leaver.set_many(values)) and all(heir.set("own", b"value") for heir in heirs)
+    stores = [tap.trap("worker", "store", head=head, least=SIZE) for head in (1, 2)]
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    for store in stores:
+        store.wait()
+    cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
+    wait_until(lambda: not heirs[0].set("probe", b"value"))  # so its keeper has heard
+    for store in stores:
+        store.let_go()
+    for head in (0, 1):
+        cluster.tenure("host", "drain", head)
+    assert heirs[1].get_many(values) == [*values.values()]
