@@ -26,6 +26,7 @@ QUICK = {
     "rest": ["FAULTS=3", "REST=2 FAULTS=4", "PART=MAJORITY", "PART=RESTORE"],
     "letters": ["SETS=2"],
     "epochs": ["WIPES=2"],
+    "deletes": ["FAULTS=2"],
     "late": ["CALLS=3", "CALLS=3 OLD=1"],
     "quorum": ["FAULTS=2", "MOVE=1", "N=3 LEAVE=0", "CHANGES=2 LEAVE=0", "N=1 FAULTS=4 MOVE=1"],
 }
@@ -45,6 +46,7 @@ LONG = {
     "rest": ["REST=8 FAULTS=4", "PART=MAJORITY SILENCE=6 REST=16"],
     "letters": ["SETS=4"],
     "epochs": ["WIPES=2 GETS=2"],
+    "deletes": ["FAULTS=6"],
     "late": ["CALLS=4", "CALLS=5 OLD=1"],
     "quorum": [
         "FAULTS=4",
