@@ -2,8 +2,8 @@
  *
  * A pause is any process not being scheduled. The value lies on device 0 of two, or is empty and lies nowhere.
  * It is assumed that the heir is on the rolls, that a keeper which can write or accept a block can listen at that
- * device, and that a delete's asks arrive while a bequest lingers. For an empty value, also that a keeper hears of an
- * era's end before it first listens elsewhere, and that no era ends between the delete's loads of the rolls.
+ * device, and that a delete's asks arrive while a bequest lingers. So is what the code does not ensure: that a
+ * keeper lends no empty value between an era's end and hearing of it, and that its users hear at once.
  * What must hold: once the delete has said True or False, nobody can hit the value.
  */
 #ifndef FAULTS
@@ -25,7 +25,8 @@ mtype = {
   blockless_drops,     /* it drops the shared values if it gets no block */
   refused_drops,       /* ... or if no device lets it listen */
   former_member_stays, /* a host stays on the roll though it is no longer a member */
-  forgotten_drops,     /* a keeper drops its empty values once no device is left that knows it */
+  forgotten_drops,     /* a keeper drops its empty values once the eras of all its anchors have ended */
+  anchors_come_first,  /* ... which are the devices that it reached before it had any */
   lag_hides_empty,     /* users pass over empty values until the keeper has seen the present eras */
   leaver_doubts,       /* a keeper promises nothing while it bequeaths */
   bequest_lingers,     /* ... and for a while afterwards */
@@ -35,28 +36,31 @@ mtype = {
 bit is_empty, was_set, has, owned, offered, serves = 1, member = 1, lags;
 byte keeper = 1;       /* which of the holder's keepers lives */
 byte enrolled[2];      /* which one each device has noted */
-bit known[2], ended[2];  /* where the keeper believes that it is noted; and where that era has ended since */
+bit anchor[2], ended[2];  /* the keeper's anchors; and the eras whose end it has yet to hear of */
 bit bequeaths, inherits, in_hand, heir_has;
-bit loading, looking, asking, deleted;
+bit looking, asking, deleted;
 byte faults = FAULTS;
 
 bit P_deleted_value_hit;
 #define check(bad, name) name = (bad); assert(!name)
 #define LISTENS (serves && member && (enrolled[0] == keeper || enrolled[1] == keeper))
-#define MAY_LISTEN (member && !lags && !looking)
+#define MAY_LISTEN(device) (member && !ended[device] && !looking)
 #define IS_WHOLE (has && (is_empty || owned))
-#define HITS (IS_WHOLE && (LISTENS || (serves && member && !(is_empty && lags && ON(lag_hides_empty)))))
-inline listen(device) { printf("the keeper listens at device %d\n", device); enrolled[device] = keeper; known[device] = 1 }
+#define HITS (IS_WHOLE && serves && member && !(is_empty && lags && ON(lag_hides_empty)))
+inline listen(device) {
+  printf("the keeper listens at device %d\n", device);
+  enrolled[device] = keeper; anchor[device] = anchor[device] || !has || !serves || !ON(anchors_come_first)
+}
 inline end_era(device) {
   printf("FAULT device %d fences the holder, or loses its memory\n", device);
   faults--; enrolled[device] = 0; ended[device] = 1; lags = 1
 }
-inline catch_up() { known[0] = known[0] && !ended[0]; known[1] = known[1] && !ended[1]; ended[0] = 0; ended[1] = 0; lags = 0 }
+inline catch_up() { anchor[0] = anchor[0] && !ended[0]; anchor[1] = anchor[1] && !ended[1]; ended[0] = 0; ended[1] = 0; lags = 0 }
 
 active proctype Faults() {
 end: do
-  :: d_step { faults && !(is_empty && loading) -> end_era(0); owned = 0; offered = 0 }
-  :: d_step { faults && !(is_empty && loading) -> end_era(1) }
+  :: d_step { faults -> end_era(0); owned = 0; offered = 0 }
+  :: d_step { faults -> end_era(1) }
   :: d_step { faults && member -> faults--; member = 0; printf("FAULT the holder is no member\n") }
   :: d_step { !member -> member = 1; printf("the holder is a member again\n") }
   :: d_step { deleted && (HITS || heir_has) -> check(1, P_deleted_value_hit) }
@@ -66,17 +70,17 @@ end: do
 active proctype Keeper() {
   if :: is_empty = 1 :: skip fi;
 end: do
-  :: d_step { MAY_LISTEN -> listen(0) }
-  :: d_step { MAY_LISTEN -> listen(1) }
-  :: d_step { !was_set && (known[0] || (is_empty && known[1]) || !ON(listens_before_set)) ->
-       was_set = 1; has = 1; owned = !ended[0] && (known[0] || !is_empty);
+  :: d_step { MAY_LISTEN(0) -> listen(0) }
+  :: d_step { MAY_LISTEN(1) -> listen(1) }
+  :: d_step { !was_set && (anchor[0] || (is_empty && anchor[1]) || !ON(listens_before_set)) ->
+       was_set = 1; has = 1; owned = !ended[0] && (anchor[0] || !is_empty);
        printf("the value is set; empty: %d\n", is_empty) }
-  :: d_step { lags -> catch_up(); has = has && (!is_empty || known[0] || known[1] || !ON(forgotten_drops));
+  :: d_step { lags -> catch_up(); has = has && (!is_empty || anchor[0] || anchor[1] || !ON(forgotten_drops));
        printf("the keeper catches up\n") }
   :: d_step { faults -> faults--; serves = 0; offered = owned; printf("FAULT the keeper gives its blocks\n") };
-     d_step { keeper++; known[0] = 0; known[1] = 0; catch_up(); printf("the next keeper starts\n") };
-     if :: d_step { ON(enrols_then_accepts) && MAY_LISTEN -> listen(0) }
-        :: d_step { !member || lags -> has = has && !ON(refused_drops) }
+     d_step { keeper++; anchor[0] = 0; anchor[1] = 0; catch_up(); printf("the next keeper starts\n") };
+     if :: d_step { ON(enrols_then_accepts) && MAY_LISTEN(0) -> listen(0) }
+        :: d_step { !member || ended[0] -> has = has && !ON(refused_drops) }
         :: !ON(enrols_then_accepts)
      fi;
      atomic { has = has && (offered || !ON(blockless_drops)); offered = 0; serves = 1; printf("it accepts\n") }
@@ -87,7 +91,7 @@ end: do
 active proctype Bequest() {
 end: d_step { has && LISTENS -> bequeaths = 1; printf("the holder is drained\n") };
   inherits = 1;
-  d_step { in_hand = IS_WHOLE && LISTENS; printf("the heir gets %d\n", in_hand) };
+  d_step { in_hand = HITS && LISTENS; printf("the heir gets %d\n", in_hand) };
   d_step { heir_has = in_hand; printf("the heir stores it\n") };
   inherits = 0;
   d_step { has = has && !in_hand; printf("the holder has the receipt\n") };
@@ -97,13 +101,13 @@ end: d_step { has && LISTENS -> bequeaths = 1; printf("the holder is drained\n")
 active proctype Delete() {
   bit on_roll, doubts, asks_heir = 1;
 end: was_set;
-  if :: d_step { loading = 1; looking = 1; on_roll = (ON(life_before_offers) -> enrolled[0] == keeper : enrolled[0] && offered) };
+  if :: d_step { looking = 1; on_roll = (ON(life_before_offers) -> enrolled[0] == keeper : enrolled[0] && offered) };
         d_step { on_roll = on_roll || (ON(life_before_offers) -> enrolled[0] && offered && ON(offers_keep_place) : enrolled[0] == keeper);
                  looking = 0 }
      :: doubts = ON(roll_needs_all)
   fi;
   if :: on_roll = on_roll || enrolled[1] == keeper :: doubts = doubts || ON(roll_needs_all) fi;
-  atomic { on_roll = on_roll && (member || ON(former_member_stays)); loading = 0; asking = 1;
+  atomic { on_roll = on_roll && (member || ON(former_member_stays)); asking = 1;
            printf("the holder is on a roll: %d\n", on_roll) };
   do
   :: d_step { on_roll && LISTENS -> on_roll = 0; has = 0; doubts = doubts || (bequeaths && ON(leaver_doubts)); printf("the holder erases\n") }

@@ -33,9 +33,7 @@ Three more were reasoned out, and then shown by tests in `tests/cache/test_share
 |---|---|---|
 | That of a host which was taken off the list of members and put back | The host stays on the roll, so deletes say `None` until its keeper is restarted. The next keeper may not listen, and drops the shared values | Dropping them at a denial: a paused keeper sees none, and one device with an old file would empty a member every 2 s. Raising the epochs would clear every host |
 | An empty value, hit by its own host while the keeper slept through a fence | The keeper notes in the index which eras it has seen. Users that have others pass over empty values | Giving each a byte in a block would end the special case, but changes the index that 0.4.0 shares |
-| An empty value, whose keeper slept while each device in turn lost its memory | The keeper drops them once no device is left at which it has listened | Dropping them with any one device loses values for nothing |
+| An empty value, whose keeper slept while each device in turn lost its memory | The keeper drops them once no device is left at which it has listened from the start | Counting any device at which it has listened: the model showed that a keeper which wakes can reach a new one before it hears that the last old one is gone |
 
-`model/deletes.pml` has all of these rules. **It holds for an empty value only under two assumptions,** which the code does not ensure. Without them it shows two races, which no run has:
-
-- The keeper has listened at only one device, which loses its memory. A delete passes, and the keeper first listens at another before it hears of the loss. A test that killed the other device meanwhile, and paused the keeper and its agent, got only misses.
-- Between one delete's loads of two rolls, which are sent together, the keeper gets back on one and is taken off the other.
+`model/deletes.pml` has all of these rules. **For an empty value it assumes what the code does not ensure:** that nobody hits it between an era's end and its host's hearing of that.
+A host that was on only one device's roll is on none once that device has forgotten it. If it then reaches another device first, a deleted empty value can hit until it hears. No run has shown that: a test that killed the other device meanwhile, and paused the keeper and its agent, got only misses.

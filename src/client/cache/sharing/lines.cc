@@ -33,7 +33,7 @@ class Lines::Line : private Link::Observer {
         !is_same && credential_ && next && credential_->identity.device == next->identity.device;
     if ((has_rejoined || ticket.obstacle == Status::kBanned) && all_.reader_ != nullptr)
       all_.reader_->on_fence();
-    is_known_ &= is_same;
+    is_anchor_ &= is_same;
     credential_ = next;
     endpoint_ = ticket.endpoint;
     layout_ = Layout(ticket.blocks);
@@ -45,10 +45,7 @@ class Lines::Line : private Link::Observer {
     if (link_ || !credential_ || now < dial_at_) return;
     quiet_since_ = now;
     link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
-    awaited_.push_back({this, [this](const ReplyView& reply) {
-                          listening_ = reply.status == Status::kOk;
-                          is_known_ |= listening_;
-                        }});
+    awaited_.push_back({this, [this](const ReplyView& reply) { listening_ = reply.status == Status::kOk; }});
   }
 
   void drop_letter() {
@@ -86,7 +83,8 @@ class Lines::Line : private Link::Observer {
   uint64_t era() const {
     return credential_ ? raw(credential_->identity.device) ^ raw(credential_->identity.incarnation) : 0;
   }
-  bool is_known() const { return is_known_; }
+  void anchor() { is_anchor_ = listening_; }
+  bool is_anchor() const { return is_anchor_; }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
   const Layout& layout() const { return layout_; }
@@ -170,24 +168,27 @@ class Lines::Line : private Link::Observer {
   Instant dial_at_{};
   Status obstacle_ = Status::kBroken;
   bool listening_ = false;
-  bool is_known_ = false;  // it has listened in this era
+  bool is_anchor_ = false;
   bool in_letter_ = false;
 };
 
 Lines::Lines(Worker& worker, std::optional<unsigned> seat) : worker_(worker), seat_(seat) {}
 Lines::~Lines() = default;
 
+// An anchor is a device at which it has listened from the start, in one era. One that it reached later may
+// have been reached only after the others had forgotten it.
+bool Lines::has_anchor() const { return std::ranges::any_of(lines_, &Line::is_anchor); }
+
 void Lines::follow_grant() {
   granted_at_ = began_;
   if (!library::GrantReader::update(worker_, grant_)) return;
-  const auto is_known = [this] { return std::ranges::any_of(lines_, &Line::is_known); };
-  const bool was_known = is_known();
+  const bool had_anchor = has_anchor();
   for (size_t device = 0; device < grant_.devices.size(); ++device) {
     if (device == lines_.size()) lines_.push_back(std::make_unique<Line>(*this, device));
     lines_[device]->follow(grant_.devices[device]);
     in_pool_[device] = !grant_.devices[device].removed;
   }
-  if (was_known && !is_known() && reader_ != nullptr) reader_->on_fence();
+  if (had_anchor && !has_anchor() && reader_ != nullptr) reader_->on_fence();
 }
 
 void Lines::begin(Waits waits, bool needs_latest_grant) {
@@ -198,6 +199,7 @@ void Lines::begin(Waits waits, bool needs_latest_grant) {
   if (needs_latest_grant || began_ >= granted_at_ + kGrantLasts) follow_grant();
   for (const auto& line : lines_) line->tend(began_);
   wait([this] { return prompt().none(); });
+  if (!has_anchor()) std::ranges::for_each(lines_, &Line::anchor);
 }
 
 void Lines::end() {

@@ -84,6 +84,7 @@ class Lines {
  private:
   class Line;
 
+  bool has_anchor() const;
   void follow_grant();
   Duration patience() const;
   void turn(Instant until);
