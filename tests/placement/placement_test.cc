@@ -1,4 +1,5 @@
 // Whole workloads on the simulated clock. Each runs at its full size, and at an eighth for every build.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/placement/play.h"
@@ -97,6 +98,18 @@ TEST_P(Scaled, AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind) {
   EXPECT_GT(phases["joining"].least_held, 0.95);
   EXPECT_GT(phases["joining"].last_host_held, 0.9);
   EXPECT_LT(phases["after"].kinds[0].grants.percentile(0.99), 5ms);
+}
+
+// A known issue.
+TEST_P(Scaled, ExpectedToFailANewcomerGetsItsShareThoughWorkersCanSendLessThanTheyAreAsked) {
+  if (GetParam() == 1) GTEST_SKIP() << "an eighth shows it";
+  bench::Workload workload = load("inserts/overload.toml");
+  for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
+  workload.phases.resize(5);
+  const PhaseFigures joining =
+      play(workload, {.packets_per_second = 70000, .reserves = true, .shared_packets_per_second = 6000})
+          .back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(joining.last_host_held, 0.9), "");
 }
 
 TEST_P(Scaled, APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare) {

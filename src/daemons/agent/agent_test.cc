@@ -1,5 +1,6 @@
 #include "daemons/agent/agent.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -135,6 +136,19 @@ TEST(AgentOnASlowPath, KeepsItsLinksAndItsPaceOfBeats) {
     EXPECT_NE(rig.record(0).beat, beat);
   }
   EXPECT_EQ(pool.dials, dials);
+}
+
+// A known issue. Only an answer buys patience, so it gives up every handshake, and adds to the device's line.
+TEST(AgentOnASlowPath, ExpectedToFailBeatsAgainThoughHandshakesTakeOverTwoSeconds) {
+  CountingPool pool;
+  const device::Rig& rig = pool.add(1100);
+  const Host host(pool);
+  pool.pass(1s);
+  pool.round_trip = 2500ms;
+  pool.reset_links();
+  const uint64_t beat = rig.record(0).beat;
+  pool.pass(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rig.record(0).beat, beat), "");
 }
 
 TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {

@@ -1,8 +1,12 @@
 // The line, refusals as busy, the window and stripes, on a real device behind links that the tests can hold
 // up.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "client/worker/testing.h"
+#include "core/protocol/sweep.h"
 #include "device/memory/testing_image.h"
 
 namespace tenure::worker {
@@ -59,10 +63,11 @@ class Path : public control::TestPool {
   static void cut(Wire& wire) {
     if (wire.observer != nullptr) wire.observer->on_close(Status::kBroken, {});
   }
-  void let_go() {
+  void let_go(bool of_closed_links_too = true) {
     held.reset();
-    for (size_t index = 0; index < wires.size(); ++index)
-      deliver(wires[index]);  // NOLINT(modernize-loop-convert)
+    for (size_t index = 0; index < wires.size(); ++index) {  // NOLINT(modernize-loop-convert)
+      if (of_closed_links_too || wires[index].observer != nullptr) deliver(wires[index]);
+    }
   }
   DeviceTime clock() const { return device::kStart + now().time_since_epoch(); }
 
@@ -308,6 +313,16 @@ TEST_F(Overload, ABurstOnANewLinkHearsOfItsExcessLongBeforeItsTimeout) {
   EXPECT_GE(count("ok"), 95);
 }
 
+// A known issue. It takes the link for dead after 3 s, and goes to the end of the line on a new one.
+TEST_F(Overload, ExpectedToFailAWriteWhoseTurnComesAfterFourSecondsSucceeds) {
+  read(0, 8);
+  path.claims_overtake = true;
+  path.per_kib = 16ms;
+  const Call& write = finish(access(0, mib().first(kPieceBytes)));
+  EXPECT_GT(channel().links().trunk().links_opened(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write.outcome, "ok"), "");
+}
+
 TEST_F(Overload, IsForgottenOnceThePathIsQuickAgain) {
   for (int call = 0; call < 100; ++call, path.pass(5ms)) access(0, mib(), 200ms);
   path.per_kib = 1us;
@@ -459,6 +474,77 @@ TEST_F(Striped, WhatASilentOrBrokenStripeHadIsSentAgainAndNeverLandsLater) {
     EXPECT_TRUE(read(0, later.size()) == later);
     path.pass(10ms);
   }
+}
+
+// The parameter is the seed.
+class StripedUnderFaults : public Striped, public testing::WithParamInterface<unsigned> {
+ protected:
+  // Leaves it at some moment at which a stripe has pieces under way.
+  const Call& begin(uint64_t offset, Buffer buffer) {
+    path.let_go(false);
+    path.pass(2s);
+    read(0, 2 * kMiB);  // which opens them again
+    path.pass(10ms);
+    path.per_kib = 1us;
+    const Call& call = access(offset, std::move(buffer), 1min);
+    const auto has_pieces = [](const Path::Wire& wire) {
+      return wire.observer && wire.stripe > 0 && !wire.requests.empty() && wire.requests.back().loan.lender;
+    };
+    path.pass(random() % 2000 * 1us);
+    while (call.outcome.empty() && std::ranges::none_of(path.wires, has_pieces)) path.pass(10us);
+    EXPECT_EQ(call.outcome, "");
+    return call;
+  }
+  // One link's requests stay in the network, or it is cut, or both.
+  void strike() {
+    const size_t stripe = random() % 4;
+    const auto kind = random() % 3;
+    if (kind != 0) path.held = stripe;
+    if (kind != 1 && path.stripe(stripe) != nullptr) Path::cut(*path.stripe(stripe));
+  }
+
+  std::mt19937 random{GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(, StripedUnderFaults, testing::Range(0U, 12U));
+
+TEST_P(StripedUnderFaults, CutsAndPausesInMidTransferCostNoByte) {
+  for (int round = 0; round < 3; ++round) {
+    const uint64_t offset = random() % kMiB;
+    const Bytes written = new_value(value.size());
+    for (const Buffer& buffer : {Buffer(Source(written)), Buffer(Target(value))}) {
+      const Call& call = begin(offset, buffer);
+      path.let_go();  // what the access before it left behind
+      strike();
+      path.pass(random() % 6 * 1s);
+      if (call.outcome.empty()) path.let_go();
+      EXPECT_EQ(finish(call).outcome, "ok");
+    }
+    EXPECT_TRUE(value == written);
+  }
+}
+
+TEST_P(StripedUnderFaults, AFenceInMidTransferLeavesTheNextOwnerZeros) {
+  const Call& write = begin(0, Source(value));
+  strike();
+  device::Rig& rig = path.rigs[0];
+  const Identity& writer = claim->tenancy->session.identity();
+  const uint64_t start = raw(claim->entries[0].block) * kBlockBytes;
+  ASSERT_EQ(rig.manager.command(Op::kFence, Fence{writer.incarnation, 0, writer.head, FenceCause::kOperator}),
+            Status::kOk);
+  rig.manager.command(Op::kSweep, SweepStep{});
+
+  Grant own{.devices = grant.devices};
+  own.devices[0].credential = Credential{rig.worker(1).identity()};
+  WorkerCore next(path);
+  Handle all;
+  next.update(own);
+  next.claim({kSegmentBlocks, true}, 1s, [&all](Result<Handle> result) { all = std::move(result.value()); });
+  path.pass(100ms);
+  path.let_go();
+  EXPECT_EQ(finish(write).outcome, "operator");  // the cause of the fence
+  EXPECT_LT(write.took, 1s);
+  EXPECT_EQ(finish(access(next, all, start, Target(value), 1s)).outcome, "ok");
+  EXPECT_TRUE(value == Bytes(value.size()));
 }
 
 TEST_F(Striped, ARestoreThatLostOnlyTheirStoresIsShownByEitherLinkAndByTheAgent) {
