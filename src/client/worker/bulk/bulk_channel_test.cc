@@ -508,19 +508,20 @@ class StripedUnderFaults : public Striped, public testing::WithParamInterface<un
 INSTANTIATE_TEST_SUITE_P(, StripedUnderFaults, testing::Range(0U, 12U));
 
 TEST_P(StripedUnderFaults, CutsAndPausesInMidTransferCostNoByte) {
+  const uint64_t offset = random() % kMiB;
   for (int round = 0; round < 3; ++round) {
-    const uint64_t offset = random() % kMiB;
     const Bytes written = new_value(value.size());
     for (const Buffer& buffer : {Buffer(Source(written)), Buffer(Target(value))}) {
       const Call& call = begin(offset, buffer);
-      path.let_go();  // what the access before it left behind
       strike();
       path.pass(random() % 6 * 1s);
-      if (call.outcome.empty()) path.let_go();
+      path.let_go(false);
       EXPECT_EQ(finish(call).outcome, "ok");
     }
     EXPECT_TRUE(value == written);
   }
+  path.let_go();  // pieces of the earlier values
+  EXPECT_TRUE(read(offset, value.size()) == value);
 }
 
 TEST_P(StripedUnderFaults, AFenceInMidTransferLeavesTheNextOwnerZeros) {
