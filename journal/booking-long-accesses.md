@@ -93,4 +93,4 @@ At capacity, 5 to 9% of the refusals are a worker's own late ones: misses are ra
 - Separate machines were not tried.
 
 **A thousand light writers** can [still](bugs/many-light-writers-time-out.md) make a large write time out on a starved device, since its host's equal share is too small. Lending it its host's later share would only make that host's small writes time out.
-The next thing to try is a lane that takes turns between long transfers and single pieces, as a worker's line does.
+The next thing to try is a lane that takes turns between long transfers and single pieces, as a worker's line does. [That was since built](a-starved-device.md).

@@ -14,6 +14,7 @@ Their requests overtake each other, so a restore could then hide an acknowledged
 
 Two small loads on the trunk keep it a witness. One follows each stripe's opening, since a cloned process could join too. One follows any half second in which stripes moved data,
 since a machine that is put back while it runs keeps its idle links. The Promela models still have two channels. Unit tests and the simulation cover stripes.
+The simulation makes about eight stores on stripes in a seed, among its usual faults, and each worker of the history check writes 1 to 3 MiB now and then. Neither aims at them, so `StripedUnderFaults` cuts, holds up or fences every transfer that it makes, in 12 seeds.
 
 ## Figures
 

@@ -19,3 +19,5 @@ gives its buffers back and queues again. That was not traced, and nothing was ch
 
 In the last row, one host's equal share of the device would need 14 s for 32 MiB. So only favouring that host over the 63 others would pass it.
 Letting a transfer keep its loan, and go first within its host's share, was not built.
+
+**It has since been traced** to [five causes in the lanes](../a-starved-device.md), which are mended. The tests are in `lane_test.cc`. Writes of any size still fail once a turn takes over 3 s to come.

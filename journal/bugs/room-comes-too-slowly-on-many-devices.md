@@ -6,9 +6,22 @@
 |---|---|---|---|
 | 587 | A waiting run of 642 blocks was refused at once | The scene was wrong. It drew the size from the devices' tables, and none backed more than 632 | It goes by what they back, as the scene before it does |
 | 883 | A waiting claim of 144 timed out beside 238 free blocks on 20 devices | The holder had a listener, so it was to move half of the lack at each look. But it made room only by evicting, and its victims on that device came in one burst every 0.85 s. It renewed the second half, and the place moved on | Victims there are freed for the whole lack. Only the listener is asked for half |
-| 219 | A host stayed at 901 blocks of a fair 1,800 for 8 s | It released whenever it was refused, so none of its claims of 17 blocks stood. Only a standing claim counted crumbs as no room, and the 113 free blocks seemed to cover its want | **Open** |
+| 219 | A host stayed at 901 blocks of a fair 1,800 for 8 s | It released whenever it was refused, so none of its claims of 17 blocks stood. Only a standing claim counted crumbs as no room, and the 113 free blocks seemed to cover its want | Crumbs count as no room for one such worker: see below |
 
 I first blamed 883 on the place moving on after 500 ms. That only lost the half that had been gathered.
 
-Seed 219 is now the only failure among the first 1,000. [A patch](../the-onset-of-overload/crumbs.patch) counts crumbs as no room for any worker that is refused and wants to grow.
+Seed 219 was then the only failure among the first 1,000. [A patch](../the-onset-of-overload/crumbs.patch) counts crumbs as no room for any worker that is refused and wants to grow.
 It mends 219, but 618 and 677 then break promise 12, and in 677 a cache's sibling gets under half of its due. Those were not traced, and the patch was left out.
+
+## The second try
+
+Other changes moved the seeds: 219 passed, and 100, 618 and 885 failed with no patch. So a seed makes no lasting expected failure, and 618 was not the patch's doing.
+
+In 100 and 885 the worker's claim stood in only some of its records, so its want was covered by crumbs at the other looks. Managers now add the crumbs to the want of the one refused and growing worker that is furthest below its share.
+Counting them for every worker could empty a pool of hundreds. They count only if they exceed its want: without that, 677 freed so much at once that a host which gives nothing back took it.
+A first form went by a flag that half of the records lack, and left out workers that had used `evict`. It changed nothing.
+
+999 of the first 1,000 seeds now pass, as do 100 with faults on many devices, and 3,000 ordinary ones. With three devices or fewer the rule never applies.
+
+**Open: 618.** Its 64 devices each hold one or two claims of 252 blocks, so a third of the pool is crumbs. Shares are of the whole pool, so the first host is within its own, and the newcomer bears all of that loss: it has 4,788 blocks beside 12,600.
+Taking crumbs off the capacity would change every share, and they depend on whose claim is meant. `WaterLevelTest.ExpectedToFailTwoHostsShareTheLossToCrumbs` shows it.
