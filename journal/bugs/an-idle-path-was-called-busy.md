@@ -14,3 +14,9 @@ Runs that passed had up to 50 such refusals of accesses with 0.5 s, which the ch
 
 **The check** excused a timeout by a second of stalls during the call. A refusal comes at once, so that never applied to one, however starved its worker was.
 It now looks for that second in the half timeout before the refusal, and leaves the longest stall out, as the forecast does. A first version counted that one too, and so excused what the forecast rules out.
+
+**Runs.** The short history with managers that forget ran in all four builds, three to five at once on four cores. Before the fix 6 of 36 runs failed, all in this way. After it none of 40 did, judged by the check as it was before.
+The one with inserts and copies passed 35 times before, and 30 after.
+
+**The cost under a true overload is not known.** The simulated overloads pass unchanged. On four shared cores, the phase `double` of `bytes/overload.toml` had a goodput of 0.56, 0.57 and 0.72 GB/s before,
+and 0.52, 1.22 and 0.32 after, which is mostly noise.
