@@ -22,13 +22,20 @@ void Lateness::judge_among(Peers& peers) {
   });
 }
 
+void Lateness::need() {
+  needed_ = late();
+  if (next_probe_) probe();
+}
+
 void Lateness::probe() {
+  next_probe_.reset();
   Channel& channel = session_.claims();
   const Range anything{session_.layout().header.start, sizeof(uint64_t)};
   const auto hear = [this, sent = session_.runtime().now(),
                      links = channel.links_opened()](const ReplyView& reply) {
     if (session_.should_retry(reply.status, reply.cause)) return probe();
-    if (session_.lost() || reply.status != Status::kOk || !peers_->has_prompt_device()) return end();
+    if (session_.lost() || reply.status != Status::kOk || needed_ || !peers_->has_prompt_device())
+      return end();
     judge(session_.runtime().now() - sent, links != session_.claims().links_opened());
   };
   channel.send(Op::kLoad, bytes_of(anything), {}, hear);
@@ -44,7 +51,7 @@ void Lateness::judge(Duration trip, bool dialled) {
 }
 
 void Lateness::end() {
-  late_ = false;
+  late_ = needed_ = false;
   if (!session_.lost()) peers_->lateness_changed();
 }
 

@@ -5,7 +5,7 @@
 //     late, since to leave one for another would only add work.
 //  2. A device is late once a reply is overdue, both for that device and for the congestion.
 //  3. While another device is prompt, it stays late until it answers with no stall. One stall may be chance,
-//     but after two it must do so for a while.
+//     but after two it must do so for a while. Any answer will do if an insert would otherwise be refused.
 #pragma once
 
 #include "control/offers/table_session.h"
@@ -31,6 +31,8 @@ class Lateness {
   bool late() const { return late_.load(std::memory_order_relaxed); }  // any thread may ask
   Duration late_for() const { return late() ? session_.runtime().now() - since_ : 0s; }
   bool was_late_since(Instant time) const { return late() || since_ >= time; }
+  // No other device will do. If it is late, it is asked at once, and its next answer ends that.
+  void need();
 
  private:
   void probe();
@@ -43,7 +45,8 @@ class Lateness {
   Instant since_ = Instant::min();
   Instant stalled_at_ = Instant::min();
   Instant doubted_until_ = Instant::min();
-  Runtime::Timer next_probe_;
+  bool needed_ = false;
+  std::optional<Runtime::Timer> next_probe_;
 };
 
 }  // namespace tenure::worker

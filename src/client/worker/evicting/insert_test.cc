@@ -462,6 +462,23 @@ TEST_P(StalledDevice, LetsAnInsertThatWaitsEvictAgainOnceItAnswers) {
 
 INSTANTIATE_TEST_SUITE_P(Stalls, StalledDevice, testing::Values(200ms, 2s));
 
+TEST(Insert, GetsItsVictimsBlocksFromADeviceThatAnswersButIsStillLate) {
+  for (const BlockCount blocks : {1, 16}) {
+    Cache cache(2);
+    for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
+    cache.fill({1});
+    DeviceSession& session = cache.core.router().tenancy(0)->session;
+    cache.pool.lag[0] = 300ms;
+    const Future<Reply> stalled = session.claims().load(session.layout().header.start, 8);
+    cache.pool.pass(700ms);
+    cache.pool.lag[0] = 0ms;
+    cache.pool.pass(500ms);
+    ASSERT_TRUE(session.late());
+    EXPECT_TRUE(cache.insert({blocks})) << blocks;
+    EXPECT_LE(cache.victims, blocks + 3);
+  }
+}
+
 TEST(Take, IsAskedForNoVictimWhileTheCacheLiesOnADrainingDevice) {
   Cache cache(2);
   for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
