@@ -1,60 +1,99 @@
-# The checks of 0.5.0, first pass
+# The checks of 0.5.0
 
-A model that wrote none of the code ran these before the last changes. Most ran on five cores of a crowded machine, so none is a measure of speed.
+A model ran these, on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
+No run lost a claim, a byte or a ban, or read a wrong byte. **Both soaks and five long histories failed,** for the causes below.
+
+| Commit | What the product had gained |
+|---|---|
+| `67a66f49`, `45cfc769` | The first pass. It had no bookings or shared buffers yet |
+| `124d61e3` | Every feature |
+| `7c04c0f9` | Seven fixes |
+| `e6035c93` | Five more: the lanes' turns, crumbs, and three for the shared cache |
+| `097fd1f1` | [The fix for inserts](bugs/a-late-device-that-answers-refuses-inserts.md), which these checks found |
 
 ## The long runs
 
 | Check | Commit | Result |
 |---|---|---|
-| The long model | `67a66f49` | All 31 cases passed |
+| The long models | `7c04c0f9` | All 31 cases passed |
 | The simulation, seeds 20,001 to 60,000 | `45cfc769` | None failed |
-| The long fault tests, and placement | `67a66f49` | All 41 passed |
+| Seeds 60,001 to 115,000 | `124d61e3` | None failed |
+| Seeds 115,001 to 130,000, and on to 135,000 | `7c04c0f9`, `e6035c93` | None failed |
+| Seeds 1 to 20,000 and 135,001 to 145,000, those that once failed, and the quick planted bugs | `097fd1f1` | None failed, and each bug was caught |
+| The long fault tests, and placement | `7c04c0f9` | All 41 passed |
+| `workloads/faults` but for `largest`, over TCP and shared memory, at 20,000 operations/s for 200,000 | `124d61e3` | All 12 passed. Fence to free took at most 0.7 s |
+| The long tests in `tests/links` | `124d61e3` | All 9 passed. The five of an ailing device passed again at `097fd1f1` |
+| The long history, 17 of its 36 clusters | `67a66f49`, `45cfc769` | They passed, and were not run again |
+| 13 others | `124d61e3` | 9 passed |
+| The last 6 | `7c04c0f9` | 5 passed |
+| `soak.toml`, for 30 minutes at 8,000 operations/s for 200,000 | `124d61e3` | **Failed:** 4 of 408 fences broke promise 4. Its 43 million records had no other violation, leak or healthy host fenced |
+| `soak-full.toml` with reserves, for 30 minutes at 3,000 inserts/s for 100,000 | `124d61e3` | **Failed:** 15 of 403 fences broke promise 4. Its 34 million records had nothing else |
+| Both soaks for 450 s, at 10,000 and 4,000 a second, without reserves | `45cfc769` | Both passed. Fence to free took at most 3.3 s |
 | The examples with a real model | `45cfc769` | Both passed |
-| `soak.toml`, for 450 s at 10,000 operations/s | `45cfc769` | 94 fences and 13.7 million records, with no violation, leak or healthy host fenced. Fence to free took at most 3.3 s. Of 2.9 million scattered claims, 1,936 were refused with room |
-| `soak-full.toml`, for 450 s at 4,000 inserts/s, on the same cores | `45cfc769` | 94 fences and 15.5 million records, with none either. No call went unanswered |
-| The long history: 22 runs, of 21 of its 36 clusters, with every scenario | `67a66f49`, `45cfc769` | 18 passed, and the others are below. Under faults the machine stalled for 0 to 66% of the time, so this says little about delays |
-| Not run | | The other 15 histories, 140,000 seeds, `--many-devices`, `workloads/faults`, `tests/links`, and the soaks at full length |
 
-| A history that failed | Cause |
-|---|---|
-| Seed 21, `metrics-count-calls` | [The check](bugs/the-history-check-blamed-a-shared-scrape.md), by 2 ms. The kept history now passes |
-| Seed 91, `totals-add-up` | [The check](bugs/the-history-check-missed-a-waiting-drain.md). The kept history now passes |
-| The deck on three devices over TCP | It broke no rule, but left some untested, with stalls for 66% of the time. It passed with less beside it |
-| Long silences over shared memory | It broke no rule, but never tested `patience-ends`. That has 2 to 3 s to spare in silences of 41 and 74 s, and stalls took 6%. This is the likely cause, and it was not run again |
+**Not run:** seeds 145,001 to 200,000, the long form of `--many-devices`, and any soak or fault workload at its full rate.
+`largest` was stopped after four minutes, in which its 1,024 agents on four cores had made half of their attachments. Such a start is [a known issue](../docs/known-issues.md#overload-and-scale).
+
+### The soaks
+
+For seven minutes two histories ran on the soaks' six cores, which was a mistake. Each soak then had about one core where it needed two, and its claims took up to 38 s.
+Every late fence lies in those minutes, and the slowest took 47 s to free. In the one case that was read, a manager needed 2 to 10 s for 4,096 blocks, and 4 s to connect.
+In the 19 minutes that followed, no fence took over 4 s. **No soak has passed at its full length.** A first start, as starved, was stopped after a minute.
+
+### The histories that failed
+
+None of the first five was run again, and their checks are unchanged.
+
+| Seed | What failed | Cause |
+|---|---|---|
+| 25 | `refusals-are-prompt`, by 0.14 s | [An open bug](bugs/a-quotas-refusal-waits-for-a-silent-device.md), whose code 0.4.0 has too |
+| 63 | `full-means-full`, within 13 ms of another host's release of 128 blocks | A share refused a host that was below an even share. See below |
+| 64 | `last-blocks-granted`, 44 times. The three that it shows had 15 of 65,536 blocks free, and ended 0.3 s after the rivals had stopped | The same |
+| 21 | `who-names-the-holder`, once | The test's proxy stalled for 1.06 of the call's 1.08 s, and `who` rightly said that the device did not answer. The check does not excuse a stall |
+| 113 | No rule was broken, but two about copies were never judged | Probably stalls, which took 28% of the time. The history was not kept |
+| 21 and 91, in the first pass | `metrics-count-calls` and `totals-add-up` | Faults of the check: [one](bugs/the-history-check-blamed-a-shared-scrape.md) and [the other](bugs/the-history-check-missed-a-waiting-drain.md). Neither recurred |
+| 23 and 52, in the first pass | Some rules were never judged | Probably stalls. Both have passed since |
+
+[The rules](../docs/contributors/shares.md#when-a-claim-may-be-refused) let a share bind such a host while another like it has steady demand, and `refusals-have-grounds` passed. The two checks never allow that, since the workload pauses for 0.5 s in every 2.
+But one worker goes on through each pause, and both failures came within 2 s of the moment when such a worker would turn steady if its next pause went unseen. Records that are 250 ms apart can show that pause as under 0.3 s.
+This is inferred: the history does not have the workers' flags. The rule is as in 0.4.0. **Wrong guess:** that a waiting claim had bridged the pause.
 
 ## The upgrade
 
 `test_upgrade_under_load.py` follows the changelog's steps on a busy pool of 0.4.0 that is larger than its memory, without overcommit. Old workers claim, take, hand over and cache throughout.
-Its nine cases, by hand and under `up`, lost no claim, byte, value, ban or log record. It fails if a device's log is wiped on the way. What 0.1.0 to 0.4.0 stored opens. All this ran at `67a66f49`, and again at `8b7cca6a`.
+Its nine cases, by hand and under `up`, lost no claim, byte, value, ban or log record. It fails if a device's log is wiped on the way. What 0.1.0 to 0.3.0 stored opens, and the usual tests cover 0.4.0.
+All 14 long tests of `tests/release` passed at `7c04c0f9`, and again at `e6035c93`.
 
-At `8b7cca6a` one case failed in 2 of 7 runs. The one whose cause was recorded was a give refused for quota, with the claim left at the giver. A quota is split by the devices' capacities, and the first upgraded device has far less
-than one that still grants its whole size. So the receiver's allotment there needed a move, for which a give is documented to be refused once. The test now repeats such a give, and passed ten runs.
+At `8b7cca6a` one case had failed in 2 of 7 runs. The one whose cause was recorded was a give refused for quota, with the claim left at the giver. A quota is split by the devices' capacities, and the first upgraded device has far less
+than one that still grants its whole size. So the receiver's allotment there needed a move, for which a give is documented to be refused once. The test now repeats such a give.
 
 A worker of 0.2.0 was refused, but told that the device did not answer. [The agent now tells it to upgrade](old-programs.md).
 
 ## The scripts of earlier bugs
 
-Of 259, run at `67a66f49` or `45cfc769`:
+Of 257, run at `7c04c0f9`:
 
 | Scripts | Outcome |
 |---|---|
-| 232 | Passed at once. Among them are the three of promise 4 and of a slow device: fence to free took 0.24 s behind writers, and 0.02 s in a storm on clocks slowed twofold |
-| 20 | Failed while they were starved of CPU, and passed with more. One needed 16 cores |
-| `offer_bodies_escape_the_budget`, `worker_can_grant_endless_grace` | They spoke the handshake of 0.2.0. Both pass with today's, and the first now also shows that its addresses are right |
-| `released_extents_fill_the_inbox` | [A bug](bugs/release-calls-an-obeyed-tag-unknown.md), now fixed |
-| `cloned_worker_shares_its_blocks` | Passes with today's library and that of 0.4.0. It takes the oldest release that is built, and 0.2.0 is refused |
+| 244 | Passed at once |
+| The three of promise 4 and of a slow device | Passed at once, at `e6035c93` |
+| `short_stall_refuses_an_evicting_insert` | [A bug](bugs/a-late-device-that-answers-refuses-inserts.md), now fixed |
+| `quota_moves_to_a_device_with_no_run`, `reserve_never_moves_quota_parts` | They claim before their host is attached to every device. In 45 starts like the first's, the 41 that were fully attached were granted, and the other 4 refused. Both pass once they wait for that |
+| `offer_bodies_escape_the_budget`, `worker_can_grant_endless_grace` | They speak the handshake of 0.2.0. Both pass with today's |
+| `cloned_worker_shares_its_blocks` | Passes with today's library. Its second half uses that of 0.2.0, which is refused |
 | `first_cache_keeps_backing_memory` | Its premise is gone: a claim that is not backed is refused. `test_an_idle_cache_that_has_all_the_memory_yields_to_another_host` replaces it |
-| `removed_device_seeds_an_old_policy` | Its first half passes. The second removes a device with one manager of two, which a quorum forbids. `test_a_removed_device_that_never_restarted_lifts_no_ban` replaces it |
+| `removed_device_seeds_an_old_policy` | It removes a device with one manager of two, which a quorum forbids. `test_a_removed_device_that_never_restarted_lifts_no_ban` replaces it |
 | `quota_needs_a_manager` | Fails, as a known issue |
 
-The trial's count of foreign bytes found none in 6,227 hits or in any miss, and no set failed. The trial of overload was not run.
+Three ran only in the first pass, and passed: `polls_of_800_hosts_wait_for_buffers`, which needs 16 cores, and the two that build the binding. That pass found [one more bug](bugs/release-calls-an-obeyed-tag-unknown.md), now fixed.
+Its count of foreign bytes found none in 6,227 hits or in any miss. The trial of overload was not run.
 
-**Wrong guesses.** Two of the starved scripts said that a confirmed give was destroyed. Their accepts had timed out, and the status showed the blocks on offer.
-**A mistake.** Two scripts ended without stopping their clusters, and about 1,100 agents ran on at the lowest priority for an hour.
+**Wrong guesses.** In the first pass, two starved scripts said that a confirmed give was destroyed. Their accepts had timed out, and the status showed the blocks on offer.
+**A mistake.** Two scripts then ended without stopping their clusters, and about 1,100 agents ran on for an hour. In this pass each script had its own namespace of processes, which ended with it.
 
 ## Changed checks
 
-[The earlier review](bugs/checks-that-are-weaker.md) goes up to `5ccc1f08`.
+[The earlier review](bugs/checks-that-are-weaker.md) goes up to `5ccc1f08`, and this one up to `a7467374`.
 
 | Change | Verdict |
 |---|---|
