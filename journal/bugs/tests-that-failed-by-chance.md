@@ -40,3 +40,6 @@ That waiting claim's test assumed which device is tried first. That follows the 
 A test of sweeps read `status` before its restarted device answered, and so counted the other device alone.
 
 `test_victims_that_are_being_read_count` read 24 claims into one buffer. Two stripes then wrote it at once, which ThreadSanitizer reported in a third of the runs or more.
+
+`test_a_drained_devices_values_move_and_the_next_keeper_takes_them` raced a known issue: another host's gets miss for a moment after a device's removal. That has an expected failure of its own, which holds the moment open.
+The test now demands those gets at once after the drain, and the holder's own at once after the removal. It waits for the other host's after the removal.

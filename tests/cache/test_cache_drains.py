@@ -35,8 +35,11 @@ def test_a_drained_devices_values_move_and_the_next_keeper_takes_them(configure,
     cluster.tenure("device", "drain", 0)
     cluster.tenure("device", "undrain", 0)
     cluster.tenure("device", "drain", 1)
+    asker = open_cache(cluster, 1, shared=True)
+    assert has_all(asker, values)
     cluster.tenure("device", "remove", 1)
-    assert has_all(private, values) and has_all(open_cache(cluster, 1, shared=True), values)
+    assert has_all(private, values) and has_all(shared, values)
+    wait_until(lambda: has_all(asker, values))  # test_open_sharing.py has the moment in which hints move
     assert private.stats().evictions == 0
     restart_keeper(cluster, private)
     assert has_all(private, values)
