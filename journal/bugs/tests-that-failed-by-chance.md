@@ -43,3 +43,6 @@ A test of sweeps read `status` before its restarted device answered, and so coun
 
 `test_a_drained_devices_values_move_and_the_next_keeper_takes_them` raced a known issue: another host's gets miss for a moment after a device's removal. That has an expected failure of its own, which holds the moment open.
 The test now demands those gets at once after the drain, and the holder's own at once after the removal. It waits for the other host's after the removal.
+
+`test_a_connector_that_was_made_before_a_fork_works_in_the_child` hung under AddressSanitizer. A debugger showed the child waiting for a lock of the sanitizer's allocator, which GCC 12's does not take around a fork. The first suspect, a new fork handler of ours, was innocent.
+Under that sanitizer a test's worker now forks once its other threads sleep. That makes it far rarer but not impossible. The plain builds fork at once, as before.
