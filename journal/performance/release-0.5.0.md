@@ -1,6 +1,6 @@
 # The figures of 0.5.0, against its aims
 
-[The performance page](../../docs/performance.md) has the figures. The runs are in [eight-workers.txt](eight-workers.txt), [whole-values.txt](whole-values.txt) and [whole-pool.txt](whole-pool.txt).
+These are early figures, which [the last ones](figures-0.5.0.md) replace. The runs are in [eight-workers.txt](eight-workers.txt), [whole-values.txt](whole-values.txt) and [whole-pool.txt](whole-pool.txt).
 Each machine was a guest of 32 AMD EPYC cores that ran nothing else.
 
 ## A regression that was the host
