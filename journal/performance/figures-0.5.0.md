@@ -164,7 +164,7 @@ These were clearly worse in all three pairs of runs. No cause was looked for.
 | `half-reboot`: the worst second, ms | 20 | 11.0; 18.5; 10.8. Blocks were free in 28; 23; 13 ms | 097fd1f1 | Met |
 | Upkeep at 1,024 hosts, over [0.4.0's earlier run](../chores.md#1024-hosts): packets, CPU, bytes | 50, 50, 20% | 33, 36, 16%, in one run with `SLOW=2` | 7c04c0f9 | Met |
 | 512 hosts on 64 devices, over 128 on 16: the same | 5 times, and every promise | 6.1, 7.8, 5.6†. Three healthy hosts were fenced before the load began, and the audit passed. 548 s were stolen | 7c04c0f9 | Missed |
-| [A waiting 1 GiB claim](waiting_run.py) in 512 GiB, after 24 s of inserts, s | 3 | 0.06; 0.07; 0.08 | 097fd1f1 | Met |
+| [A waiting 1 GiB claim](#the-waiting-claim) in 512 GiB, after 24 s of inserts, s | 3 | 0.06; 0.07; 0.08 | 097fd1f1 | Met |
 | A second one at once | | Refused after its 10 s, in all runs | | Missed |
 | The first, after only 7 s of inserts | | 3.5; refused; 3.8 | 7c04c0f9 | Missed |
 | The first and second in 64 GiB | | 3.6, 3.0; 3.8, 3.2; 2.5, 3.7 | | Missed |
@@ -190,3 +190,66 @@ Other runs of the rows of 097fd1f1, three at bd2cf971 and then any at 7c04c0f9:
 
 **The worst result is that of `inserts/overload`.** In the first run the cores just served the 150,000 inserts a second. In the others they served 90,000 to 143,000, the held share fell by about two points a second,
 and it went on falling after the load had eased. Every promise that the benchmark checks held. [Earlier runs](../the-onset-of-overload.md) on 12 cores had kept 93%. The cause is not known.
+
+## The waiting claim
+
+The inserts run for two seconds more than the last argument says.
+
+```python
+"""Times a waiting claim of 1 GiB among six caches that only evict, and their takes meanwhile.
+
+    PYTHONPATH=build/python:python/bench python3 waiting_run.py 512GiB SECONDS_TO_FILL
+"""
+
+import multiprocessing
+import random
+import sys
+import time
+
+from timing import cluster_of
+
+import tenure
+
+
+def cache(directory, head, stage, out):
+    held, times = [], {}
+
+    def victim():
+        if held:
+            at = random.randrange(len(held))
+            held[at], held[-1] = held[-1], held[at]
+            return held.pop()
+
+    with tenure.connect(directory, head) as worker, worker.reserve() as reserve:
+        while (now := stage.value) >= 0:
+            began = time.perf_counter()
+            claim = reserve.take(random.randint(1, 9), evict=victim)
+            times.setdefault(now, []).append(time.perf_counter() - began)
+            held.append(claim)
+            time.sleep(50e-6 * (1 + head) ** 1.3)
+        out.put(times)
+
+
+if __name__ == "__main__":
+    with cluster_of("--hosts=7", "--devices=4", f"--size={sys.argv[1]}", "--transport=tcp", "--overcommit") as directory:
+        stage, out = multiprocessing.Value("i", 0, lock=False), multiprocessing.Queue()
+        for head in range(6):
+            multiprocessing.Process(target=cache, args=(directory, head, stage, out), daemon=True).start()
+        with tenure.connect(directory, 6) as worker:
+            time.sleep(float(sys.argv[2]))
+            stage.value = 1
+            time.sleep(2)
+            waits, runs = [], []
+            for stage.value in 2, 3:
+                began = time.monotonic()
+                try:
+                    runs.append(worker.claim(512, contiguous=True, wait=True, timeout=10))
+                    waits.append(f"{time.monotonic() - began:.2f}")
+                except tenure.Refused:
+                    waits.append("refused")
+            stage.value = -1
+            found = [out.get(timeout=10) for _ in range(6)]
+        spells = [sorted(t for each in found for t in each.get(now, [])) for now in (1, 2, 3)]
+        print(sys.argv[1], "waits, s:", *waits, "p99 before and during each, us (takes):",
+              *(f"{each[len(each) * 99 // 100] * 1e6:.0f} ({len(each)})" for each in spells if each))
+```
