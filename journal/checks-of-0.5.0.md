@@ -1,7 +1,7 @@
 # The checks of 0.5.0
 
 A model ran these, on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
-No run lost a claim, a byte or a ban, or read a wrong byte. **Both soaks and five long histories failed,** for the causes below.
+No run lost a claim, a byte or a ban, or read a wrong byte. **Five long histories failed, and so did both soaks at their first try,** for the causes below.
 
 | Commit | What the product had gained |
 |---|---|
@@ -28,6 +28,7 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Both soaks and fiv
 | The last 6 | `7c04c0f9` | 5 passed |
 | `soak.toml`, for 30 minutes at 8,000 operations/s for 200,000 | `124d61e3` | **Failed:** 4 of 408 fences broke promise 4. Its 43 million records had no other violation, leak or healthy host fenced |
 | `soak-full.toml` with reserves, for 30 minutes at 3,000 inserts/s for 100,000 | `124d61e3` | **Failed:** 15 of 403 fences broke promise 4. Its 34 million records had nothing else |
+| Both soaks again, for 30 minutes at those rates | `097fd1f1` | Both passed, with 424 and 422 fences, and 47 and 36 million records. Fence to free took at most 8.2 and 5.6 s |
 | Both soaks for 450 s, at 10,000 and 4,000 a second, without reserves | `45cfc769` | Both passed. Fence to free took at most 3.3 s |
 | The examples with a real model | `45cfc769` | Both passed |
 
@@ -38,7 +39,10 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Both soaks and fiv
 
 For seven minutes two histories ran on the soaks' six cores, which was a mistake. Each soak then had about one core where it needed two, and its claims took up to 38 s.
 Every late fence lies in those minutes, and the slowest took 47 s to free. In the one case that was read, a manager needed 2 to 10 s for 4,096 blocks, and 4 s to connect.
-In the 19 minutes that followed, no fence took over 4 s. **No soak has passed at its full length.** A first start, as starved, was stopped after a minute.
+In the 19 minutes that followed, no fence took over 4 s. A first start, as starved, was stopped after a minute.
+
+Nothing was mended for the second try, in which each soak shared four cores with the tests. It too was starved at times: its claims' p99 was 3.2 and 8.8 s, 26,462 and 45,110 calls went unanswered,
+1,393 and 317 claims were refused with room, and 47 and 64,234 accesses failed. So it shows that the promises held, and says nothing of speed.
 
 ### The histories that failed
 
@@ -111,6 +115,6 @@ Its count of foreign bytes found none in 6,227 hits or in any miss. The trial of
 | `9066c6fa`, a shared delete | Stricter. The case that wiped every device had a wrong premise |
 | `8d1d6946`, idle links | The tests went with their code |
 | `77a4df8d`, `934dbd4d`, `1a31edcd`, `b539fc82`, `59420e62`, `13140591`, the changes for bookings, and the renaming in `dbe51e0a` | As strict |
-| The two mended checks of the history, above | **Each allows a little more, and no second model has read them** |
+| The two mended checks of the history, above | Each allows a little more. [The independent check](independent-check-of-0.5.0.md) accepted them, and has the later changes |
 
 The fix of [a close that never returned](bugs/close-never-returns.md) is right by reading. It still has no test, but the mistake no longer compiles.

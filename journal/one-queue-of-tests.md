@@ -25,3 +25,12 @@ In one sample, over half of that CPU was Python's own, which runs on the sanitiz
 **Two tests for each core was too many.** With 38 batches on 20 cores, one run under TSan had 3 failures and the next had 8, nearly all of deadlines. The queue now has 14 workers there. The tests then took 26 minutes, beside compilers of idle priority.
 
 **The plain builds now have ten workers of their own,** since they mostly wait. The tests take 18.5 minutes on a quiet machine, and all of CI 20 with warm caches. The sanitized tests take 12,600 s in all, so their 14 workers alone need 15 minutes.
+
+**That was still too crowded,** and each full run had about two rare failures. Three things starved the tests:
+
+- The sanitized tests alone kept their cores 95% busy.
+- Linux shares cores among sessions. Each daemon had its own, but every pytest process, with its workers and proxies, shared one with the unit tests and the compilers.
+- Dealing like cards put heavy neighbours at the same place in consecutive batches, so they ran together.
+
+The unit tests and those that compile now come first. Then all builds' batches run shuffled, each in its own session, with 20 workers on all 32 cores, which are about 62% busy. **All of CI now takes 31 minutes with warm caches, twice the target.**
+The three changes were not timed apart, and they did not end the rare failures. Most of those had [causes of their own](bugs/tests-that-failed-by-chance.md).
