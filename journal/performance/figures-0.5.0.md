@@ -82,6 +82,8 @@ These were clearly worse in all three pairs of runs. No cause was looked for.
 - Reserves hold 1.0% of the pool on `eight`, and held 0.5%.
 - Against ce9eb04, eight processes make 39% fewer small gets from one cache, though one makes 34% more. 0.4.0 was not run there.
 
+In two runs of three, an overloaded pool of 160 hosts also served less than 0.4.0's, and held less afterwards. [Its table](#the-other-aims) is the last.
+
 ## One worker, at 28391e06
 
 `data_speed.py --rounds 2 --beside` ran three times, undisturbed. Cells are writes/reads. C and Python make the same call as C++, so their rows show the noise. Two of 0.4.0's reads of 4 MiB over rings were oddly slow.
@@ -158,7 +160,7 @@ These were clearly worse in all three pairs of runs. No cause was looked for.
 | One device lags 100 ms: take p99, ms | 5 | 0.16; 0.21; 0.20 | bd2cf971 | Met |
 | It loses a fifth of its packets | | 0.20; 0.23; 0.19 | | Met |
 | It has 1 Mbit/s | | 0.21; 0.20; 0.18 | | Met |
-| `inserts/overload` on 12 cores: take p99 at 24,000 a second, ms | 5 | 0.43; 0.54; 0.49 | bd2cf971 | Met |
+| `inserts/overload` on 12 cores: take p99 at 24,000 a second, ms | 5 | 0.43; 0.54; 0.49 | bd2cf971 | Missed in one later run, below |
 | The least held, from the overload on | 95% | 95; 76; 74% | | Missed |
 | Take p99 in the fifth second after it, ms | Recovers in 2 s | 0.4; 4,349; 3,128 | | Missed |
 | `half-reboot`: the worst second, ms | 20 | 11.0; 18.5; 10.8. Blocks were free in 28; 23; 13 ms | 097fd1f1 | Met |
@@ -190,6 +192,16 @@ Other runs of the rows of 097fd1f1, three at bd2cf971 and then any at 7c04c0f9:
 
 **The worst result is that of `inserts/overload`.** In the first run the cores just served the 150,000 inserts a second. In the others they served 90,000 to 143,000, the held share fell by about two points a second,
 and it went on falling after the load had eased. Every promise that the benchmark checks held. [Earlier runs](../the-onset-of-overload.md) on 12 cores had kept 93%. The cause is not known.
+
+It then ran in turn with 0.4.0, undisturbed, by `taskset -c 0-11 tenure-bench --server-cores 3 --reserve auto`. **The collapse while a pool fills is rarer, but not gone.** 0.4.0's holdings grew again after the overload, and the new code's did not.
+
+| | 0.4.0 | 097fd1f1 |
+|---|---|---|
+| Take p99 when full, at 24,000 a second, ms | 313; 13,649; 14,260 | 0.51; 6,141; 0.48 |
+| Thousands served a second, in the overload's last 5 s | 56; 59; 58 | 38; 50; 145 |
+| The least held | 76; 54; 45% | 55; 62; 94% |
+| Held 5 s after the overload | 90; 84; 90% | 56; 62; 98% |
+| Take p99 then, ms | 12,335; 11,855; 9,859 | 6,989; 6,287; 0.5 |
 
 ## The waiting claim
 
