@@ -20,7 +20,8 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Five long historie
 | Seeds 60,001 to 115,000 | `124d61e3` | None failed |
 | Seeds 115,001 to 130,000, and on to 135,000 | `7c04c0f9`, `e6035c93` | None failed |
 | Seeds 1 to 20,000 and 135,001 to 145,000, those that once failed, and the quick planted bugs | `097fd1f1` | None failed, and each bug was caught |
-| The long fault tests, and placement | `7c04c0f9` | All 41 passed |
+| Seeds 1 to 200,000 | `097fd1f1` | **One failed,** by [a fault of the check](bugs/the-simulation-forgets-stamps-at-a-second-join.md) |
+| The long fault tests, and placement | `7c04c0f9` | All 41 passed. The 35 in `tests/faults` passed again at `097fd1f1` |
 | `workloads/faults` but for `largest`, over TCP and shared memory, at 20,000 operations/s for 200,000 | `124d61e3` | All 12 passed. Fence to free took at most 0.7 s |
 | The long tests in `tests/links` | `124d61e3` | All 9 passed. The five of an ailing device passed again at `097fd1f1` |
 | The long history, 17 of its 36 clusters | `67a66f49`, `45cfc769` | They passed, and were not run again |
@@ -32,7 +33,7 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Five long historie
 | Both soaks for 450 s, at 10,000 and 4,000 a second, without reserves | `45cfc769` | Both passed. Fence to free took at most 3.3 s |
 | The examples with a real model | `45cfc769` | Both passed |
 
-**Not run:** seeds 145,001 to 200,000, the long form of `--many-devices`, and any soak or fault workload at its full rate.
+**Not run:** the long form of `--many-devices`, and any soak or fault workload at its full rate.
 `largest` was stopped after four minutes, in which its 1,024 agents on four cores had made half of their attachments. Such a start is [a known issue](../docs/known-issues.md#overload-and-scale).
 
 ### The soaks
@@ -66,7 +67,7 @@ This is inferred: the history does not have the workers' flags. The rule is as i
 
 `test_upgrade_under_load.py` follows the changelog's steps on a busy pool of 0.4.0 that is larger than its memory, without overcommit. Old workers claim, take, hand over and cache throughout.
 Its nine cases, by hand and under `up`, lost no claim, byte, value, ban or log record. It fails if a device's log is wiped on the way. What 0.1.0 to 0.3.0 stored opens, and the usual tests cover 0.4.0.
-All 14 long tests of `tests/release` passed at `7c04c0f9`, and again at `e6035c93`.
+All 14 long tests of `tests/release` passed at `7c04c0f9`, and again at `e6035c93` and `097fd1f1`.
 
 At `8b7cca6a` one case had failed in 2 of 7 runs. The one whose cause was recorded was a give refused for quota, with the claim left at the giver. A quota is split by the devices' capacities, and the first upgraded device has far less
 than one that still grants its whole size. So the receiver's allotment there needed a move, for which a give is documented to be refused once. The test now repeats such a give.
