@@ -1,7 +1,7 @@
 # The checks of 0.5.0
 
 A model ran these, on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
-No run lost a claim, a byte or a ban, or read a wrong byte. **Five long histories failed, and so did both soaks at their first try,** for the causes below.
+No run lost a claim, a byte or a ban, or read a wrong byte. **Six long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
 
 | Commit | What the product had gained |
 |---|---|
@@ -27,6 +27,7 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Five long historie
 | The long history, 17 of its 36 clusters | `67a66f49`, `45cfc769` | They passed, and were not run again |
 | 13 others | `124d61e3` | 9 passed |
 | The last 6 | `7c04c0f9` | 5 passed |
+| All 36 again, 16 at a time, stopped after ten minutes | `097fd1f1` | 18 passed, and 17 had not ended. **Seed 61 broke `full-means-full` and `last-blocks-granted`,** which 63 and 64 had broken. It was not traced |
 | `soak.toml`, for 30 minutes at 8,000 operations/s for 200,000 | `124d61e3` | **Failed:** 4 of 408 fences broke promise 4. Its 43 million records had no other violation, leak or healthy host fenced |
 | `soak-full.toml` with reserves, for 30 minutes at 3,000 inserts/s for 100,000 | `124d61e3` | **Failed:** 15 of 403 fences broke promise 4. Its 34 million records had nothing else |
 | Both soaks again, for 30 minutes at those rates | `097fd1f1` | Both passed, with 424 and 422 fences, and 47 and 36 million records. Fence to free took at most 8.2 and 5.6 s |
