@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TROUBLE, Cluster, is_running, run, wait_until
+from harness import TROUBLE, Cluster, attached_heads, is_running, run, wait_until
 from racks import Rack
 from wiretap import Wiretap
 
@@ -86,7 +86,7 @@ def start_rack(configure, tmp_path):
             stack.callback(rack.close)
             for name in rack.names:
                 rack.start(name)
-            rack.wait_live(*range(hosts))
+            wait_until(lambda: len(attached_heads(rack.status())) == hosts, 60, "the hosts attach")
             rack.tenure("silence", "--suspend", "1h", "--timeout", "60s")
             return rack
 

@@ -5,6 +5,7 @@ $TENURE_BUILD names the build to test; the default is build/.
 
 import contextlib
 import json
+import math
 import os
 import re
 import shutil
@@ -33,6 +34,7 @@ os.environ["TENURE_OVERCOMMIT"] = "1"  # many tests claim more than a machine ha
 
 TROUBLE = re.compile(r"Sanitizer|runtime error:|terminate called|ended with status 13[2459]")
 CRASHES = {-signal.SIGILL, -signal.SIGABRT, -signal.SIGBUS, -signal.SIGSEGV}
+WORDS_OF_A_CHANGE = {"ban": 2, "unban": 2, "fence": 2, "silence": 2, "quota": 3}  # with fewer, it only reads
 
 
 def native_env():
@@ -100,10 +102,29 @@ def remove_live(folder):
 
 
 def is_running(pid):
+    """A zombie holds its files and locks until its last thread has gone."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
         return False
+    state, threads = fields[0], int(fields[17])
+    return state != "Z" or threads > 1
+
+
+def command(directory, *arguments, **options):
+    """A change that must succeed gets time for slow disks, since it waits for several syncs in turn."""
+    words = [word for word in arguments if word != "--json"]
+    is_change = len(words) >= WORDS_OF_A_CHANGE.get(words[0], math.inf)
+    if is_change and options.get("check", True) and not any("--timeout" in str(word) for word in words):
+        arguments += ("--timeout", "60s")
+    return run(TENURE, *arguments, "--dir", directory, **options)
+
+
+def attached_heads(status):
+    """Those that are live on every device. Nobody is while a device waits for the managers."""
+    if not status or any(device.get("state") == "waiting" for device in status["devices"]):
+        return set()
+    return {host["head"] for host in status["hosts"] if host["state"] == "live" and all(host["incarnations"])}
 
 
 def kept_claim(worker):
@@ -258,18 +279,23 @@ class Cluster:
         for daemon in self.devices + self.managers + self.agents:
             daemon.start()
         self.wait_attached()
+        devices = len(self.config["device"])
+        wait_until(
+            lambda: all(agent.said().count("attached as incarnation") >= devices for agent in self.agents),
+            what="the agents have heard that they are attached",
+        )
         return self
 
     def wait_attached(self, *heads):
         """Until those heads, or all, are live on every device."""
+        wait_until(
+            lambda: self._attached() >= set(heads or [host["head"] for host in self.config["host"]]),
+            timeout=60,
+            what="the hosts attach",
+        )
 
-        def attached():
-            done = self.tenure("status", "--json", check=False)
-            hosts = json.loads(done.stdout)["hosts"] if done.returncode == 0 else []
-            live = {host["head"] for host in hosts if host["state"] == "live" and all(host["incarnations"])}
-            return live >= set(heads or [host["head"] for host in self.config["host"]])
-
-        wait_until(attached, timeout=60, what="the hosts attach")
+    def _attached(self):
+        return attached_heads(json.loads(self.tenure("status", "--json", check=False).stdout or "{}"))
 
     def reboot(self, head):
         """As a power cut would: the host's workers and agent die, and the agent starts with nothing."""
@@ -287,16 +313,27 @@ class Cluster:
         import tenure
 
         self.workers.append(LocalWorker(tenure.connect(self.dir, head=head, **options)))
-        return self.workers[-1].worker
+        return self._with_every_device(self.workers[-1].worker)
 
     def spawn_worker(self, head=0, **options):
         """A worker in a process of its own, with the same calls, and .pid, .kill(), .pause(), .resume()."""
         self.workers.append(RemoteWorker(self.dir, head))
         self.workers[-1].connect(**options)
-        return self.workers[-1]
+        return self._with_every_device(self.workers[-1])
+
+    def _with_every_device(self, worker):
+        """Joining waits only 200 ms for the last ones. This waits longer, unless one may be kept away."""
+        if not all(getattr(worker, "incarnations", [])) and not self._may_keep_a_device_away():
+            watch(lambda: all(worker.incarnations) or worker.head not in self._attached(), 5)
+        return worker
+
+    def _may_keep_a_device_away(self):
+        started = [daemon for daemon in self.others if daemon.process or daemon.statuses]
+        has_proxy = any("listen" in device for device in self.config["device"])
+        return has_proxy or any("--cuts" in daemon.argv or not daemon.awake for daemon in started)
 
     def tenure(self, *arguments, **options):
-        done = run(TENURE, *arguments, "--dir", self.dir, **options)
+        done = command(self.dir, *arguments, **options)
         self.ports.follow(arguments, done, self.dir)
         return done
 

@@ -4,7 +4,7 @@ import json
 import re
 import shutil
 
-from harness import TENURE, Daemon, run, wait_until
+from harness import TENURE, Daemon, command, wait_until
 from ports import HeldPorts
 
 COMMANDS = {"d": ("pool", "--index"), "m": ("manager", "--index"), "h": ("agent", "--head")}
@@ -31,7 +31,7 @@ class Rack:
         self.tenure("init", "--size=2GiB", "--latency=none", *shape)
 
     def tenure(self, *arguments, at="admin", **options):
-        done = run(TENURE, *arguments, "--dir", self.top / at, **options)
+        done = command(self.top / at, *arguments, **options)
         self.ports.follow(arguments, done, self.top / at)
         return done
 
@@ -55,9 +55,9 @@ class Rack:
             self.install(name)
             self.run(name, *COMMANDS[name[0]], name[1:] if number is None else number)
 
-    def run(self, name, *command):
+    def run(self, name, *words):
         """Starts a daemon in that machine's folder, as it is."""
-        self.daemons[name] = Daemon([TENURE, *command, "--dir", self.top / name], self.top / f"{name}.out")
+        self.daemons[name] = Daemon([TENURE, *words, "--dir", self.top / name], self.top / f"{name}.out")
         self.daemons[name].start()
 
     def power_off(self, name):
