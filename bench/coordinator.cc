@@ -59,11 +59,11 @@ Results Coordinator::run() {
   if (!wait(now() + kStartLimit, [this] { return testbed_->ready(); })) {
     throw std::runtime_error("the servers did not come up");
   }
-  if (part_) board_.run_state().start = local_time(part_->start);
+  if (part_) board_.run_state().start = now() + (part_->start - std::chrono::system_clock::now());
   start_workers();
   show_status("filling the pool");
-  const bool late = part_ && local_time(part_->start) < now();
-  const bool filled = wait(part_ ? local_time(part_->start) : now() + kStartLimit,
+  const bool late = part_ && board_.run_state().start.load() < now();
+  const bool filled = wait(part_ ? board_.run_state().start.load() : now() + kStartLimit,
                            [this] { return workers_are(Stage::kFilled); });
   if (!filled && !part_) throw std::runtime_error("the workers did not finish filling the pool");
   if (!part_) board_.run_state().start = now() + 200ms;

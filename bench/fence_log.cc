@@ -37,23 +37,10 @@ const PastInjection* culprit(std::span<const PastInjection> strikes, DeviceIndex
 
 }  // namespace
 
-Instant local_time(DeviceTime time) {
-  // The tightest of a few readings, since this thread may be preempted between the two clocks.
-  static const Duration kOffset = [] {
-    Duration offset = Duration::min();
-    for (int reading = 0; reading < 8; ++reading) {
-      const Instant steady = now();
-      offset =
-          std::max(offset, steady.time_since_epoch() - std::chrono::system_clock::now().time_since_epoch());
-    }
-    return offset;
-  }();
-  return Instant(time.time_since_epoch() + kOffset);
-}
-
 // A record is not read in one piece, so a fence counts once both its words show, and is read again later.
-void FenceLog::observe(DeviceIndex device, const control::Heads& heads, Instant asked) {
+void FenceLog::observe(DeviceIndex device, const control::Heads& heads, Instant asked, Instant answered) {
   Memory& memory = memories_[raw(device)].back();
+  memory.our_lead = std::min(memory.our_lead, answered.time_since_epoch() - heads.now.time_since_epoch());
   for (size_t index = 0; index < heads.records.size(); ++index) {
     const HeadRecord& record = heads.records[index];
     const Incarnation through = record.tenancy.fenced_through();
@@ -63,14 +50,16 @@ void FenceLog::observe(DeviceIndex device, const control::Heads& heads, Instant 
     if (places.empty() || (through > fences_[places.back()].incarnation &&
                            record.fenced_at > fences_[places.back()].record.fenced_at)) {
       places.push_back(fences_.size());
-      fences_.push_back({device, head, through, record, local_time(record.fenced_at), memory.read_at});
+      const Instant at(record.fenced_at.time_since_epoch() + memory.our_lead);
+      fences_.push_back({device, head, through, record, at, memory.read_at, answered});
     }
     Fenced& last = fences_[places.back()];
     if (last.record.fenced_at != record.fenced_at) continue;
     last.record = record;
     if (record.stale != 0 || (record.lost != 0 && record.cleared_at < record.fenced_at)) continue;
     for (auto place = places.rbegin(); place != places.rend() && !fences_[*place].swept_at; ++place) {
-      fences_[*place].swept_at = std::max(fences_[*place].at, local_time(record.cleared_at));
+      Fenced& fence = fences_[*place];
+      fence.swept_at = fence.at + std::max<Duration>(record.cleared_at - fence.record.fenced_at, 0s);
     }
   }
   memory.read_at = asked;
@@ -90,11 +79,13 @@ void FenceLog::mark(const HolderLedger& ledger) const {
   }
 }
 
-// A fence that no reading showed came at some time after the last reading without it.
+// A device reads its clock before it fences, and may lose its core in between. So a fence is sure to stand
+// only once a reading shows it. One that no reading showed came at some time after the last reading without
+// it.
 void FenceLog::mark(Life& life) const {
-  const auto end = [&life](Instant earliest, Instant latest, Duration counted) {
+  const auto end = [&life](Instant earliest, Instant latest, Instant vacated) {
     if (life.lapsed_at.load() == Instant() || earliest < life.lapsed_at.load()) life.lapsed_at = earliest;
-    if (life.vacated_at.load() == Instant()) life.vacated_at = latest + counted;
+    if (life.vacated_at.load() == Instant()) life.vacated_at = vacated;
     life.fenced_at = latest;
   };
   const Memory& memory = memories_[raw(life.name.device)].at(life.name.wipes);
@@ -103,10 +94,11 @@ void FenceLog::mark(Life& life) const {
                                                 [&](size_t at) { return fences_[at].incarnation; });
     if (place != places->second.end()) {
       const Fenced& fence = fences_[*place];
-      return end(fence.incarnation == life.name.incarnation ? fence.at : fence.unfenced_at, fence.at, 1s);
+      return end(fence.incarnation == life.name.incarnation ? fence.at : fence.unfenced_at, fence.shown_at,
+                 fence.at + 1s);
     }
   }
-  if (memory.wiped_at) end(memory.read_at, *memory.wiped_at, 0s);
+  if (memory.wiped_at) end(memory.read_at, *memory.wiped_at, *memory.wiped_at);
 }
 
 bool FenceLog::all_swept() const {

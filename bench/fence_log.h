@@ -19,13 +19,10 @@ struct PastInjection {
   Instant until = Instant::max();  // of a device: until it answered again
 };
 
-// The devices are on this machine, so their clocks differ from ours by a constant.
-Instant local_time(DeviceTime time);
-
 class FenceLog {
  public:
-  // `asked` is when the records were asked for.
-  void observe(DeviceIndex device, const control::Heads& heads, Instant asked);
+  // The records were read between `asked` and `answered`.
+  void observe(DeviceIndex device, const control::Heads& heads, Instant asked, Instant answered);
   void wipe(DeviceIndex device, Instant time);
 
   // Tells the lives that were fenced.
@@ -41,6 +38,7 @@ class FenceLog {
     HeadRecord record{};
     Instant at;
     Instant unfenced_at;  // the reading before
+    Instant shown_at;
     std::optional<Instant> swept_at;
   };
 
@@ -48,6 +46,9 @@ class FenceLog {
   struct Memory {
     std::map<Head, std::vector<size_t>> fences;  // places in fences_, oldest first
     Instant read_at;
+    // Over the device's clock, by the quickest answer so far. The wall clock cannot tell it, since that
+    // steps.
+    Duration our_lead = Duration::max();
     std::optional<Instant> wiped_at;
   };
 

@@ -7,7 +7,7 @@ namespace {
 
 class Fences : public testing::Test {
  protected:
-  Instant at(Duration time) const { return local_time(start_ + time); }
+  static Instant at(Duration time) { return Instant(1h + time); }
 
   // Head 0's record, after the fence of `incarnation`.
   void show(unsigned device, uint64_t incarnation, Duration fenced, std::optional<Duration> cleared,
@@ -18,10 +18,11 @@ class Fences : public testing::Test {
                             .lost = 100,
                             .fenced_at = start_ + fenced,
                             .cleared_at = cleared ? start_ + *cleared : DeviceTime()};
-    log.observe(static_cast<DeviceIndex>(device), {.records = {record}}, at(fenced));
+    log.observe(static_cast<DeviceIndex>(device), {.now = start_ + fenced, .records = {record}}, at(fenced),
+                at(fenced + lag));
   }
 
-  PastInjection strike(Action action, Party party, Duration from, Duration until) const {
+  static PastInjection strike(Action action, Party party, Duration from, Duration until) {
     return {{action, party}, at(from), at(until)};
   }
   HostFence only_fence(const std::vector<PastInjection>& strikes) const {
@@ -31,9 +32,10 @@ class Fences : public testing::Test {
   }
 
   FenceLog log;
+  Duration lag{};  // of each answer
 
  private:
-  const DeviceTime start_ = std::chrono::system_clock::now();
+  const DeviceTime start_{24h};  // far from the wall clock
 };
 
 TEST_F(Fences, OneEntryHasAllDevicesBlocksAndTheSlowestTimes) {
@@ -90,6 +92,20 @@ TEST_F(Fences, EndOnlyTheLivesOfThatIncarnationAndMemory) {
   EXPECT_EQ(ledger[wiped].fenced_at.load(), at(5s));
   EXPECT_TRUE(ledger[reborn].stands());
   EXPECT_TRUE(ledger[elsewhere].stands());
+}
+
+TEST_F(Fences, AWriteIsJudgedFromWhenAReadingShowedItsFence) {
+  HolderLedger ledger(1);
+  const LifeId life = ledger.begin({.incarnation = Incarnation{2}});
+  show(0, 1, 1s, 1s);
+  lag = 1s;
+  show(0, 2, 5s, 5s);
+  log.mark(ledger);
+  EXPECT_EQ(ledger[life].lapsed_at.load(), at(5s));
+  ledger[life].wrote_at = at(5999ms);
+  EXPECT_EQ(ledger.breaches().fenced_writes, 0);
+  ledger[life].wrote_at = at(6001ms);
+  EXPECT_EQ(ledger.breaches().fenced_writes, 1);
 }
 
 TEST(Verdict, AnyOneFindingFailsTheRun) {

@@ -95,7 +95,7 @@ class HolderLedger {
   };
 
   static constexpr size_t kMostKept = 1 << 23;  // of each; memory is taken only as they are used
-  // A device's clock is the system's, carried on by the steady clock; ours is converted the other way.
+  // Of a device's time, once it is converted to ours.
   static constexpr Duration kClockError = 200us;
 
   Used& counts() const { return memory_.array<Used>(0, 1)[0]; }

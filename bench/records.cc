@@ -185,7 +185,7 @@ std::vector<HostFence> last_fences(const PoolView& pool, DeviceTime start, const
     for (HeadRecord& record : heads.records) {
       if (record.fenced_at < start) record = {};
     }
-    log.observe(static_cast<DeviceIndex>(device), heads, now());
+    log.observe(static_cast<DeviceIndex>(device), heads, now(), now());
   }
   std::vector<HostFence> fences = log.judge({});
   for (HostFence& fence : fences) fence.healthy = !contains(harm.hosts, fence.head);

@@ -156,7 +156,7 @@ class TenureTestbed : public Testbed {
     const Instant asked = now();
     device.heads = co_await pool_.heads(index);
     if (!device.heads.ok() || wipes != outage.wipes) co_return;
-    fences_.observe(index, device.heads, asked);
+    fences_.observe(index, device.heads, asked, now());
     fences_.mark(context_.ledger);
     if (device.relieved_at == Instant::max() || device.heads.header.admitting == 0) co_return;
     auditor_.follow(index, config_.devices[raw(index)].log);
