@@ -84,6 +84,22 @@ def time_pages(worker: tenure.Worker, label: str) -> None:
     row(label, *(cell(median_seconds(call), PAGES * SIZES[label]) for call in calls))
 
 
+def time_gathered(worker: tenure.Worker) -> None:
+    page = bytes(tenure.BLOCK_SIZE)
+    claims = [tenure.aio.Claim(worker.claim()) for _ in range(128)]
+
+    async def share_held() -> float:
+        began = time.perf_counter()
+        writes = asyncio.gather(*(claim.write(0, page) for claim in claims))
+        await asyncio.sleep(0)  # until every write has begun
+        held = time.perf_counter() - began
+        await writes
+        return held / (time.perf_counter() - began)
+
+    row("gathered writes", "hold their event loop for")
+    row(f"{len(claims)} of 2 MiB", f"{statistics.median(asyncio.run(share_held()) for _ in range(7)):.0%}")
+
+
 def time_accesses(worker: tenure.Worker, label: str, size: int) -> None:
     buffer = bytearray(b"x") * size
     blocks = -(-size // tenure.BLOCK_SIZE)
@@ -109,6 +125,7 @@ def main() -> None:
         row(f"{PAGES} pages of", "a write for each", "write_many", "read_many")
         for label in "64 B", "4 KiB", "64 KiB", "2 MiB":
             time_pages(worker, label)
+        time_gathered(worker)
         row("size", "claim, write, release", "write again", "read_into", "read")
         for label, size in SIZES.items():
             time_accesses(worker, label, size)

@@ -107,12 +107,35 @@ TEST(Library, AnInterruptedReleaseGoesOnInTheBackground) {
   EXPECT_TRUE(pool_empties());
 }
 
+struct BareLoop {
+  library::SharedLoop driver{client};
+  worker::WorkerCore client{driver.loop};
+};
+
+// It is held open only for a moment, which a starter that has no core misses.
+TEST(Library, ALongTurnMakesWayForACallThatWaitsToStart) {
+  BareLoop parts;
+  library::SharedLoop& driver = parts.driver;
+  EXPECT_TRUE(eventually([&] {
+    bool started = false;
+    std::jthread starter;
+    const MutexLock lock(driver.mutex);
+    const Runtime::Timer long_work = driver.loop.after(0s, [&] {
+      starter = std::jthread([&] {
+        driver.lock_to_start();
+        started = true;
+        driver.mutex.unlock();
+      });
+      std::this_thread::sleep_for(10ms);
+    });
+    driver.poll({});
+    return started;
+  }));
+}
+
 // A caller may look in between a timer's ending its call and the turning thread's marking it done.
 TEST(Library, ACallThatATimerHasEndedStaysDone) {
-  struct Parts {
-    library::SharedLoop driver{client};
-    worker::WorkerCore client{driver.loop};
-  } parts;
+  BareLoop parts;
   library::SharedLoop& driver = parts.driver;
   for (unsigned round = 0; round < 10; ++round) {
     std::array<library::CallerFlag, 2> flags;

@@ -1,15 +1,37 @@
 """Large batches must not outlast their timeout, use up memory, or hold an event loop."""
 
 import asyncio
-import time
+import mmap
+import resource
+import sys
 
 import pytest
 from test_binding import script
 
 import tenure
-from harness import BLOCK
+from faults import paused
+from harness import BLOCK, BUILD, ROOT, run
 
+TIMES_OUT = """
+import ctypes, sys, remote, tenure
 MOST = 65_536
+worker, heap = tenure.connect(sys.argv[1], 0), ctypes.CDLL(None)
+heap.end_shortage.restype = ctypes.c_bool
+held = worker.claim_many([1] * MOST, timeout=60)
+pages = [(claim, 0, bytearray(1)) for claim in held]
+assert not any(worker.read_many(pages, timeout=60))
+remote.pause(int(sys.argv[2]))
+for call, items in (worker.claim_many, [1] * MOST), (worker.read_many, pages):
+    outcomes = call(items, timeout=0.0001)
+    assert all(isinstance(each, tenure.Unavailable) for each in outcomes)
+    assert len(set(outcomes)) < MOST / 100, "it made an exception for each"
+    assert "could begin" in str(outcomes[MOST // 2]), "it began items after its deadline"
+heap.begin_shortage(ctypes.c_int64(MOST // 4), False)
+try:
+    worker.release_many(held, timeout=0.01)
+except tenure.Unavailable:
+    print("it allocated for each" if heap.end_shortage() else "timed out")
+"""
 
 
 @pytest.fixture
@@ -17,33 +39,11 @@ def large(configure):
     return configure(size="8TiB", hosts=1, transport="tcp").start()
 
 
-def work_of(call):
-    """In processor time, which a busy machine does not stretch."""
-    began = time.process_time()
-    outcome = call()
-    return time.process_time() - began, outcome
-
-
 @pytest.mark.release_only
-def test_timing_out_costs_a_batch_little_beside_being_answered(large):
-    worker = large.connect()
-    answered, held = work_of(lambda: worker.claim_many([1] * MOST, timeout=60))
-    pages = [(claim, 0, bytearray(1)) for claim in held]
-    answered += work_of(lambda: worker.read_many(pages, timeout=60))[0]
-
-    def release():
-        with pytest.raises(tenure.Unavailable):
-            worker.release_many(held, timeout=0.01)
-
-    large.devices[0].pause()
-    for call in (
-        lambda: worker.claim_many([1] * MOST, timeout=0.01),
-        lambda: worker.read_many(pages, timeout=0.01),
-        release,
-    ):
-        work, outcomes = work_of(call)
-        assert all(isinstance(each, tenure.Unavailable) for each in outcomes or [])
-        assert work < answered / 2
+def test_a_batch_that_times_out_does_little_for_each_item(large):
+    argv = [sys.executable, "-c", TIMES_OUT, large.dir, large.devices[0].pid]
+    done = run(*argv, env={"LD_PRELOAD": str(BUILD / "test/libshort_heap.so")}, cwd=ROOT / "tests/harness")
+    assert done.stdout == "timed out\n"
 
 
 @pytest.mark.release_only
@@ -61,22 +61,26 @@ print(*(sum(isinstance(each, kind) for each in outcomes) for kind in (tenure.Cla
     assert (granted >= 60, granted + refused) == (True, 4096)
 
 
-@pytest.mark.release_only
-def test_gathered_writes_leave_the_event_loop_free(cluster):
-    worker = tenure.aio.Worker(cluster.connect())
-    page = bytes(BLOCK)
+@pytest.mark.release_only  # a sanitizer touches pages of its own
+def test_gathered_writes_leave_the_event_loop_free(daemons):
+    """They neither wait for the device nor copy on the loop's thread, which would meet each page's fault."""
+    worker = tenure.aio.Worker(daemons.connect())
+    untouched = mmap.mmap(-1, 128 * BLOCK, mmap.MAP_PRIVATE)
+    untouched.madvise(mmap.MADV_NOHUGEPAGE)
+    pages = (memoryview(untouched)[at:][:BLOCK] for at in range(0, len(untouched), BLOCK))
 
-    async def share_held(claims):
-        began = time.monotonic()
-        writes = asyncio.gather(*(claim.write(0, page, timeout=60) for claim in claims))
-        await asyncio.sleep(0)  # until every write has begun
-        held = time.monotonic() - began
-        await writes
-        return held / (time.monotonic() - began)
+    def faults():
+        return resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
 
     async def main():
         claims = await worker.claim_many([1] * 128)
-        return [await share_held(claims) for _ in range(6)]
+        await claims[0].write(0, bytes(BLOCK), timeout=60)  # which opens the link
+        with paused(daemons.devices[0]):
+            before = faults()
+            writes = [asyncio.create_task(claim.write(0, next(pages), timeout=300)) for claim in claims]
+            await asyncio.sleep(0)  # until every write has begun
+            assert (faults() - before) * mmap.PAGESIZE < len(untouched) / 4
+            assert not any(write.done() for write in writes)
+        await asyncio.gather(*writes)
 
-    # The first round also waits for the device's memory. A busy machine can only raise a share.
-    assert min(asyncio.run(main())[1:]) < 0.25
+    asyncio.run(main())
