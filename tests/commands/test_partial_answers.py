@@ -219,10 +219,12 @@ def test_a_device_whose_disk_hangs_is_named_and_no_host_is_blamed(configure, tmp
 @pytest.mark.release_only
 def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):
     cluster, _ = tapped()
-    send = Link._send
+    send, stuck = Link._send, set()
 
     def send_if_small(link, direction, peer, data):
-        if (link.role, link.head, direction) != ("agent", 1, "replies") or len(data) <= 1400:
+        if (link.role, link.head, direction) == ("agent", 1, "replies") and len(data) > 1400:
+            stuck.add(peer)  # TCP delivers nothing that follows a lost packet
+        if peer not in stuck:
             send(link, direction, peer, data)
 
     monkeypatch.setattr(Link, "_send", send_if_small)
