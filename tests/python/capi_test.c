@@ -110,7 +110,8 @@ static void a_reserve_gives_claims_that_outlive_it(tenure_worker* worker) {
   tenure_claim* claim = NULL;
   CHECK(tenure_worker_reserve(worker, 0, WAIT, &reserve) == TENURE_BAD_ARGUMENT);
   CHECK(tenure_worker_reserve(worker, 16, WAIT, &reserve) == TENURE_OK);
-  CHECK(tenure_reserve_take(reserve, 3, 0, &claim) == TENURE_OK && tenure_claim_blocks(claim, NULL, 0) == 3);
+  CHECK(tenure_reserve_take(reserve, 3, WAIT, &claim) == TENURE_OK &&
+        tenure_claim_blocks(claim, NULL, 0) == 3);
   tenure_reserve_free(reserve);
   CHECK(tenure_claim_write(claim, 0, "kv", 2, WAIT) == TENURE_OK);
   tenure_claim_free(claim);

@@ -4,12 +4,12 @@ import sys
 
 import pytest
 
-from harness import run
+from harness import ROOT, run
 
 pytestmark = pytest.mark.release_only  # the sanitizers do not know that stacks are swapped
 
 AMONG_GREENLETS = """
-import contextlib, os, signal, sys, time, greenlet, tenure, tenure.cache
+import contextlib, os, signal, sys, time, greenlet, remote, tenure, tenure.cache
 worker, hub = tenure.connect(sys.argv[1], 0), greenlet.getcurrent()
 
 def take_turns(job, pause=0):
@@ -31,7 +31,7 @@ def among_greenlets(configure):
 
     def output_of(body):
         argv = [sys.executable, "-c", AMONG_GREENLETS + body, cluster.dir, cluster.devices[0].pid]
-        return run(*argv, timeout=60).stdout
+        return run(*argv, timeout=60, cwd=ROOT / "tests/harness").stdout
 
     output_of.cluster = cluster
     return output_of
@@ -90,7 +90,7 @@ cache = tenure.cache.Cache(sys.argv[1], 0, timeout=20)
 assert all(cache.get_many({keys}))
 
 def get():
-    os.kill(int(sys.argv[2]), signal.SIGSTOP)
+    remote.pause(int(sys.argv[2]))
     switch_in_the_next_call()
     print(cache.get_many({keys}))
 

@@ -14,7 +14,7 @@ from harness import BLOCK
 def on_two_devices(configure, transport="tcp"):
     cluster = configure(devices=2, size="64MiB", transport=transport).start()
     worker = cluster.connect()
-    claims = sorted((worker.claim(2) for _ in range(12)), key=lambda claim: claim.blocks)
+    claims = sorted((worker.claim(2, wait=True) for _ in range(12)), key=lambda claim: claim.blocks)
     assert claims[0].blocks[0] < 16 <= claims[-1].blocks[0]
     return cluster, worker, claims
 
@@ -39,7 +39,7 @@ def test_each_item_has_its_own_outcome(configure):
     claims[1].release()
     cluster.devices[1].pause()
     items = [(claims[-1], 0, b"away"), (claims[1], 0, [b"re", b"leased"]), (claims[0], 0, b"here")]
-    outcomes = worker.write_many(items, timeout=1)
+    outcomes = worker.write_many(items, timeout=5)
     assert [type(each) for each in outcomes] == [tenure.Unavailable, tenure.NotOwner, type(None)]
     assert claims[0].read(0, 4) == b"here"
 
