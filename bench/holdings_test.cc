@@ -458,6 +458,13 @@ TEST_F(Bench, AReplayChecksHitsAndEvictsTheLeastRecentlyUsed) {
   EXPECT_EQ(leaks(), 0);
 }
 
+TEST_F(Bench, AStampIsTimedFromWhenItsClaimWasDue) {
+  const Instant due = board.run_state().start = now() - 100s;
+  for (int round = 0; round < 20; ++round) a.holdings.claim({.due = due, .stamped = true});
+  a.settle();
+  EXPECT_GE(Duration(board.phase(0, 0).written.max_ns), 100s);
+}
+
 TEST_F(Bench, AFailedStampIsCountedAndNotTimed) {
   a.client.fails_accesses = Outcome::kUnanswered;
   for (int round = 0; round < 100; ++round) a.claim(1);

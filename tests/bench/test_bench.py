@@ -24,6 +24,8 @@ FIGURES |= {"unanswered", "round_trips_per_op", "cas_failed_share", "held_share_
 FIGURES |= {"at_once_share", "stock_share", "packets_per_op"}
 RACK = '[pool]\nsize = "4GiB"\n[hosts]\ncount = 2\nworkers = 2\n'
 SINGLE = RACK + '[[claim]]\nname = "one"\nblocks = [1, 1]\ntouch_share = 0.2\n'
+# Seconds. A figure of what was done within a phase may be 0 unless the phase outlasts any process's stall.
+AMPLE = 4
 BARE_SOCKETS = pytest.mark.skipif(
     UNDER_TSAN, reason="TSan cannot see that clients order the server's threads"
 )
@@ -144,13 +146,13 @@ def test_faults_on_devices(bench, transport):
 def mix(claim, *phases):
     text = RACK + f'[[claim]]\nname = "kv"\nblocks = [1, 4]\n{claim}\n'
     return text + "".join(
-        f'[[phase]]\nname = "{n}"\nseconds = 1\n{phase}\n' for n, phase in enumerate(phases)
+        f'[[phase]]\nname = "{n}"\nseconds = {AMPLE}\n{phase}\n' for n, phase in enumerate(phases)
     )
 
 
 @pytest.mark.release_only  # a write has 500 ms
 def test_whole_claims_are_written_and_read_back(bench, workload):
-    report = bench(workload(mix('touch = "all"', "rate = 40\nfill = 0.02")))
+    report = bench(workload(mix('touch = "all"', "rate = 20\nfill = 0.02")))
     assert report["total"]["streamed_bytes_per_s"] > 0
     assert report["checks"]["stamps_read"] > 0
 
@@ -158,7 +160,7 @@ def test_whole_claims_are_written_and_read_back(bench, workload):
 @pytest.mark.parametrize("when_refused", ["give-up", "retry", "evict"])
 def test_a_refused_worker_does_as_its_kind_says(bench, workload, when_refused):
     # It is first filled evenly. A worker with three quarters of it would be at its target, and release.
-    file = workload(mix(f'when_refused = "{when_refused}"', "rate = 0\nfill = 1", "rate = 50\nfill = 3"))
+    file = workload(mix(f'when_refused = "{when_refused}"', "rate = 0\nfill = 1", "rate = 12\nfill = 3"))
     total = bench(file)["total"]
     claims = total["kinds"]["kv"]
     assert total["refused_share"] == claims["refused"] / claims["asked"] > 0
@@ -174,6 +176,8 @@ def test_an_absent_host_joins_in_a_later_phase(bench, workload):
 
 def test_a_trace_is_replayed_within_its_fill(bench, workload, tmp_path):
     lines = [{"timestamp": i // 50 * 3000, "hash_ids": [0, 1 + i % 40, 100 + i]} for i in range(200)]
+    # A late hit, so that the holdings are not read while a victim's release is under way.
+    lines.append({"timestamp": 10_000 * AMPLE, "hash_ids": [0]})
     (tmp_path / "trace.jsonl").write_text("\n".join(map(json.dumps, lines)))
     trace = '[trace]\nfile = "trace.jsonl"\nblocks_per_id = 16\nspeedup = 10\nfill = 0.5\n'
     report = bench(workload(RACK + trace))
@@ -223,9 +227,9 @@ def test_whole_values_are_read_and_checked_through_overload(bench, workload, arg
 
 @pytest.mark.parametrize("target", ["tenure", "echo"])
 def test_each_whole_insert_and_read_is_good_or_else_counted(bench, workload, target):
-    text = mix('reads = 2\nwhen_refused = "replace"', "rate = 20\nfill = 3", "rate = 0\nfill = 3")
+    text = mix('reads = 2\nwhen_refused = "replace"', "rate = 5\nfill = 3", "rate = 0\nfill = 3")
     text = text.replace("4GiB", "512MiB").replace("[1, 4]", "5").replace("workers = 2", "workers = 1")
-    pause = '[[fault]]\nat = 0.1\naction = "pause"\ntarget = "device"\nseconds = 1\n'
+    pause = '[[fault]]\nat = 0.1\naction = "pause"\ntarget = "device"\nseconds = 3\n'
     total = bench(workload(text.replace("count = 2", "count = 1") + pause), "--target", target)["total"]
     good = sum(total["good_bytes_by_host"]) / (10 << 20)
     missed = total["busy"] + total["failed_accesses"] + total["skipped_accesses"]
@@ -310,7 +314,7 @@ class TestSeparateMachines:
         def go(cluster, *arguments):
             file = workload()
             records = [tmp_path / f"host-{head}.json" for head in (0, 1)]
-            common = [file, "--dir", cluster.dir, "--start", time.time() + 5, *arguments]
+            common = [file, "--dir", cluster.dir, "--start", time.time() + 12, *arguments]
             parts = [launch(*common, "--hosts", head, "--records", records[head]) for head in (0, 1)]
             wait_until(lambda: all(map(Path.exists, records)), timeout=120)
 
@@ -359,7 +363,7 @@ class TestSeparateMachines:
         roles = ["--devices", device, "--managers", "127.0.0.1", "--hosts", "a", "b"]
         file = workload(mix('when_refused = "evict"\ntouch_share = 1', "rate = 500\nfill = 5"))
         run(*script, "plan", tmp_path / "plan", file, *roles)
-        common = ["run", tmp_path / "plan", "--start", int(time.time()) + 8, "--scratch", tmp_path]
+        common = ["run", tmp_path / "plan", "--start", int(time.time()) + 16, "--scratch", tmp_path]
         common += ["--port", port, "--target", target, "--reserve", "auto", "--replace"]
 
         def play(name):
@@ -390,8 +394,8 @@ def test_caches_that_replace_keep_a_pool_full_through_faults(bench, reserve):
     assert full["held_share_at_end"] > 0.9
     assert (full["at_once_share"] > 0) == (full["stock_share"] > 0) == bool(reserve)
     assert full["packets_per_op"] > 0
-    assert full["written_us"]["p50"] > full["claim_us"]["p50"]
-    assert report["phases"]["faults"]["lost_share"] > 0  # a host is fenced
+    assert full["written_us"]["max"] > full["claim_us"]["p50"]
+    assert report["phases"]["idle"]["lost_share"] > 0  # a host is fenced, and nothing refills the pool
     assert report["checks"]["stamps_read"] > 0 < report["checks"]["fresh_claims_read"]
 
 

@@ -28,7 +28,7 @@ def test_a_name_that_two_workloads_share_is_refused():
 
 def test_rates_are_fitted_to_what_the_first_phase_reaches():
     script = [sys.executable, ROOT / "scripts/measure.py", "--build", BUILD]
-    done = run(*script, "bytes:copy", "--fit", "--seconds", "0.3,0.3", timeout=200)
+    done = run(*script, "bytes:copy", "--fit", "--seconds", "2,2", timeout=200)
     fitted, *phases = done.stdout.splitlines()
     assert fitted.startswith("bytes-fit/copy inserts_per_s=")
     assert ["good_gb_per_s=" in phase for phase in phases] == [True, True]
