@@ -24,8 +24,12 @@ Duration cpu_time() {
 
 }  // namespace
 
-LinkThread::LinkThread(Conversation& conversation, SpareCores& cores, std::function<void()> on_news)
-    : conversation_(&conversation), pipe_(conversation.pipe()), cores_(cores), on_news_(std::move(on_news)) {
+LinkThread::LinkThread(std::shared_ptr<Conversation> conversation, SpareCores& cores,
+                       std::function<void()> on_news)
+    : conversation_(std::move(conversation)),
+      pipe_(conversation_->pipe()),
+      cores_(cores),
+      on_news_(std::move(on_news)) {
   const SignalsHeldOff held_off;  // the program's signals are for its own threads
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "tenure-link");

@@ -18,7 +18,7 @@ class LinkThread {
   };
 
   // `on_news` runs on the new thread when has_news() turns true. Throws std::system_error.
-  LinkThread(Conversation& conversation, SpareCores& cores, std::function<void()> on_news);
+  LinkThread(std::shared_ptr<Conversation> conversation, SpareCores& cores, std::function<void()> on_news);
   ~LinkThread();
 
   void lend(Op op, Bytes first, Loan loan);
@@ -44,7 +44,8 @@ class LinkThread {
   void post(std::vector<Answer> answers, bool ended);
   void sleep();
 
-  Conversation* const conversation_ ABSL_PT_GUARDED_BY(moving_);
+  // Shared, so that a forked child never destroys it: the thread may have been halfway through a change.
+  const std::shared_ptr<Conversation> conversation_ ABSL_PT_GUARDED_BY(moving_);
   Pipe& pipe_;  // the thread's own, but for its buffers
   SpareCores& cores_;
   const std::function<void()> on_news_;

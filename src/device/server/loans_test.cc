@@ -201,6 +201,23 @@ TEST_P(LoansTest, AChildThatIsForkedInMidTransferMayDestroyTheLink) {
   EXPECT_TRUE(places == bodies);
 }
 
+// The thread may have been in the middle of changing it.
+TEST_P(LoansTest, AForkedChildFreesNothingThatALinksThreadWorksOn) {
+  mirror.paused = true;
+  const auto token = std::make_shared<int>();
+  caller.link->lend(Op::kStore, Bytes(kPiece),
+                    {.place = {places.emplace_back(kPiece)}, .on_moved = [token] {}});
+  ASSERT_TRUE(eventually(loop, [&] { return mirror.begun > 0; }));
+  const pid_t child = fork();
+  if (child == 0) {
+    caller.link.reset();
+    _exit((token.use_count() > 1) == threaded() ? 0 : 1);
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
 TEST_P(LoansTest, ASmallAccessDoesNotWaitBehindOtherHostsLargeOnes) {
   mirror.paused = true;
   std::array<Caller, 5> others;
