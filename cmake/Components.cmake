@@ -28,6 +28,7 @@ if(TENURE_TESTS)
   find_package(GTest REQUIRED)
   find_package(rapidcheck REQUIRED)
   include(GoogleTest)
+  add_library(steady_wall_clock OBJECT ${PROJECT_SOURCE_DIR}/tests/steady_wall_clock.cc)
 endif()
 
 # tenure_test_program(NAME SOURCES LIBRARY...): a program in build/test, which may open the formats' samples.
@@ -49,7 +50,8 @@ function(tenure_component name)
 
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
   if(TENURE_TESTS AND tests)
-    tenure_test_program(${name}_test "${tests}" tenure_${name} GTest::gmock GTest::gtest_main rapidcheck)
+    tenure_test_program(${name}_test "${tests}" tenure_${name} GTest::gmock GTest::gtest_main rapidcheck
+      steady_wall_clock)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 300)
   endif()
 
