@@ -12,8 +12,9 @@ export CCACHE_BASEDIR := $(CURDIR)
 
 cmake_release :=
 cmake_narrow := -DTENURE_NARROW=ON
-cmake_asan := -DCMAKE_BUILD_TYPE=Checked -DTENURE_SANITIZE=address,undefined
-cmake_tsan := -DCMAKE_BUILD_TYPE=Checked -DTENURE_SANITIZE=thread
+sanitized := -DCMAKE_BUILD_TYPE=Checked "-DCMAKE_BUILD_RPATH=$(CURDIR)/.tools/lib"
+cmake_asan := $(sanitized) -DTENURE_SANITIZE=address,undefined
+cmake_tsan := $(sanitized) -DTENURE_SANITIZE=thread
 cmake_fuzz := $(cmake_asan) -DTENURE_FUZZ=ON -DCMAKE_C_COMPILER=clang-16 -DCMAKE_CXX_COMPILER=clang++-16
 ifeq ($(origin cmake_$(FLAVOR)),undefined)
 $(error FLAVOR is one of release, narrow, asan, tsan and fuzz)
@@ -21,6 +22,7 @@ endif
 BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
 
 export PYTHON
+export ASAN_OPTIONS := detect_stack_use_after_return=0
 export UBSAN_OPTIONS := print_stacktrace=1
 
 run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','\'',$(PYTEST_ARGS))' $(FLAVORS)
@@ -37,7 +39,8 @@ everything: configure ## Build the tests as well
 	cmake --build $(BUILD) -j $(JOBS)
 
 configure:
-	@scripts/setup $(if $(filter fuzz,$(FLAVOR)),lint) $(if $(filter-out all demo soak package,$(MAKECMDGOALS)),test)
+	@scripts/setup $(if $(filter fuzz,$(FLAVOR)),lint) $(if $(filter asan tsan,$(FLAVOR)),sanitizers) \
+		$(if $(filter-out all demo soak package,$(MAKECMDGOALS)),test)
 	cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
 		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -U '_Python3_*' -DPython3_EXECUTABLE=$(PYTHON) $(cmake_$(FLAVOR))
 

@@ -2,12 +2,10 @@
 
 import os
 import pickle
-import re
 import shutil
 import signal
 import subprocess
 import sys
-import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -33,25 +31,6 @@ def pause(pid):
         with suppress(FileNotFoundError, ProcessLookupError):
             while stat.read_text().rpartition(")")[2].split()[0] not in "TZ":
                 time.sleep(0.001)
-
-
-def await_calm():
-    """Before a fork: AddressSanitizer leaves a child the locks that other threads held in its allocator."""
-
-    def others():
-        found = {}
-        for task in Path("/proc/self/task").iterdir():
-            with suppress(FileNotFoundError, ProcessLookupError):
-                status = (task / "status").read_text()
-                found[int(task.name)] = re.findall(r"(?:State|ctxt_switches):\s(\w+)", status)
-        del found[threading.get_native_id()]
-        return found
-
-    for _ in range(100 if "libasan" in os.environ.get("LD_PRELOAD", "") else 0):
-        before = others()
-        time.sleep(0.005)
-        if others() == before and all(state == "S" for state, *_ in before.values()):
-            return
 
 
 class Proxy:
@@ -122,7 +101,6 @@ class RemoteWorker(Proxy):
 def serve(directory, head):
     import tenure
 
-    os.register_at_fork(before=await_calm)
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)  # so that print() cannot garble them
     objects = []

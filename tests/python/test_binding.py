@@ -17,7 +17,7 @@ import numpy as np
 import pytest
 
 import tenure
-from harness import BLOCK, ROOT, wait_until
+from harness import BLOCK, wait_until
 from values import forks
 
 
@@ -255,9 +255,6 @@ def test_a_forked_child_cannot_harm_its_parents_claims(one_cluster):
     body = f"""
 claim = worker.claim()
 claim.write(0, b"parent")
-sys.path.append({str(ROOT / "tests/harness")!r})
-import remote
-remote.await_calm()
 if os.fork() == 0:
     assert claim.release() is False
     try:

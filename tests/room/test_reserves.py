@@ -12,7 +12,6 @@ import tenure
 import tenure.aio
 from faults import Cuts, settles_at
 from harness import BLOCK, wait_until
-from remote import await_calm
 
 
 def test_a_take_is_an_ordinary_claim_that_needs_no_device(daemons):
@@ -154,7 +153,6 @@ def test_bad_arguments_a_closed_worker_and_a_forked_child_get_nothing(cluster):
     with pytest.raises(ValueError, match="1 to 65536"):
         reserve.take(0)
 
-    await_calm()
     if (child := os.fork()) == 0:
         try:
             reserve.take()
