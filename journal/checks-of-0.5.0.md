@@ -20,7 +20,7 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Six long histories
 | Seeds 60,001 to 115,000 | `124d61e3` | None failed |
 | Seeds 115,001 to 130,000, and on to 135,000 | `7c04c0f9`, `e6035c93` | None failed |
 | Seeds 1 to 20,000 and 135,001 to 145,000, those that once failed, and the quick planted bugs | `097fd1f1` | None failed, and each bug was caught |
-| Seeds 1 to 200,000 | `097fd1f1` | **One failed,** by [a fault of the check](bugs/the-simulation-forgets-stamps-at-a-second-join.md) |
+| Seeds 1 to 200,000 | `097fd1f1` | **One failed,** by [a fault of the check](bugs/the-simulation-forgets-stamps-at-a-second-join.md), since mended |
 | The long fault tests, and placement | `7c04c0f9` | All 41 passed. The 35 in `tests/faults` passed again at `097fd1f1` |
 | `workloads/faults` but for `largest`, over TCP and shared memory, at 20,000 operations/s for 200,000 | `124d61e3` | All 12 passed. Fence to free took at most 0.7 s |
 | The long tests in `tests/links` | `124d61e3` | All 9 passed. The five of an ailing device passed again at `097fd1f1` |

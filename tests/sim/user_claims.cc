@@ -253,6 +253,12 @@ void User::join() {
       part->let_go[index] = true;
     }
   }
+  std::vector<ClaimRef> earlier = parts;
+  for (size_t at = 0; at < earlier.size(); ++at) {
+    const ClaimRef part = earlier[at];
+    for (const Win& win : part->wins) part_with.try_emplace(win.block, part.get());
+    earlier.insert(earlier.end(), part->parts.begin(), part->parts.end());
+  }
   for (const auto& [block, part] : part_with) {
     const Address start = address_of(block);
     joined->stamps->insert(part->stamps->lower_bound(start), part->stamps->lower_bound(start + kBlockBytes));
