@@ -59,6 +59,13 @@ class Actor:
         self.process.stdin.close()
 
 
+def start_watcher(out, name):
+    """A process of watcher.py, which `communicate()` ends."""
+    argv = [shutil.which("setsid"), sys.executable, HERE / "watcher.py", out, name]
+    env = {key: value for key, value in os.environ.items() if key != "LD_PRELOAD"}
+    return subprocess.Popen(argv, stdin=subprocess.PIPE, env=env, close_fds=False)
+
+
 def save_log(tape, command, device, audit=True):
     """`command(*arguments)` runs `tenure`."""
 

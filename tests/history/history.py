@@ -134,11 +134,12 @@ class Process:
             header[k] for k in ("name", "role", "head", "machine")
         )
         self.margin = margin
-        self.stalls = []
+        self.stalls_of = defaultdict(list)  # a watcher also notes those of others, by name
+        self.stalls = self.stalls_of[None]
         fields = {}
         for record in records:
             if "stall" in record:
-                self.stalls.append(tuple(record["stall"]))
+                self.stalls_of[record.get("of")].append(tuple(record["stall"]))
             elif "call" in record:
                 fields[record["call"]] = record
             else:
@@ -227,6 +228,8 @@ class History:
     def __init__(self, tapes, faults, skew=0.0):
         self.skew = skew
         self.processes = [Process(iter(records), skew / 2) for records in tapes]
+        for watcher, process in itertools.product(self.processes, repeat=2):
+            process.stalls += watcher.stalls_of.get(process.name, ())
         self.faults = sorted((Fault(fields, skew / 2) for fields in faults), key=lambda fault: fault.start)
         self.by_op = defaultdict(list)
         for call in sorted((c for process in self.processes for c in process.calls), key=lambda c: c.start):

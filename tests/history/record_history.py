@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from actors import PACE, Actor, save_log
+from actors import PACE, Actor, save_log, start_watcher
 from tape import Lines, Tape, now
 
 # After --until. Workers need a few seconds to come to rest, and then 10 must be quiet.
@@ -28,6 +28,7 @@ class Recorder:
         self.out.mkdir(parents=True)
         self.tape = Tape(self.out, self.name, "machine")
         self.tape.measure_stalls()
+        self.watcher = start_watcher(self.out, f"{self.name}-watcher")  # it ends with this process
         self.serials = itertools.count()
         self.actors = []
 

@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from types import MappingProxyType
 
-from actors import HERE, PACE, Actor, save_log
+from actors import HERE, PACE, Actor, save_log, start_watcher
 from tape import Lines, Tape
 
 from harness import TENURE, native_env, run, wait_until
@@ -50,11 +50,12 @@ class Stage:
         self.rules = []
         self.rules_lock = threading.Lock()
         self.ports = []
-        self.proxy = self.keeper = self.pool_blocks = None
+        self.watcher = self.proxy = self.keeper = self.pool_blocks = None
         self.starter = ThreadPoolExecutor(1)  # a daemon dies with the thread that started it
 
     def start(self, inspected):
         self.tape.measure_stalls()
+        self.watcher = start_watcher(self.out, "watcher")
         routes = self.lay_routes()
         if inspected:
             self.serve_metrics()
@@ -226,6 +227,7 @@ class Stage:
         assert not [daemon.argv for daemon in self.cluster.others if not daemon.running]
         assert self.keeper.poll() is None
         assert self.proxy.poll() is None
+        assert self.watcher.poll() is None
 
     def close(self):
         for actor in self.actors:
@@ -238,6 +240,8 @@ class Stage:
         if self.proxy:
             self.proxy.kill()
             self.proxy.communicate()
+        if self.watcher:
+            self.watcher.communicate()
         for holder in self.ports:
             holder.close()
         self.starter.shutdown()

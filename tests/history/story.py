@@ -73,8 +73,8 @@ class Teller:
         named = {"claims": [claim] if claim else [], "blocks": list(blocks), "amount": len(blocks)}
         self.call("heard", **(named | {"tag": "", "to_defragment": False} | fields))
 
-    def stall(self, start, end):
-        self.records.append({"stall": [start, end]})
+    def stall(self, start, end, **fields):
+        self.records.append({"stall": [start, end]} | fields)
 
 
 class Story:

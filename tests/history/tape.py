@@ -95,10 +95,10 @@ class Tape(Lines):
         moment = now()
         self.write(call=next(self.numbers), op=op, start=moment, end=moment, **fields)
 
-    def tick(self, since):
+    def tick(self, since, least=STALL):
         """Notes a stall if a sleep of TICK, begun at `since`, ended late. Returns the time."""
         moment = now()
-        if moment - since > TICK + STALL:
+        if moment - since > TICK + least:
             self.write(stall=[since + TICK, moment])
         return moment
 

@@ -793,6 +793,12 @@ def accept_waits_for_its_answer(s, bad):
     s.a.call("accept", tag="gift", timeout=0.001, takes=0.101 if bad else 0.002, error="Unavailable")
 
 
+@story("hand-overs-end-on-time", "deadlines")
+def another_workers_thread_stood_still(s, bad):
+    s.machine.stall(s.now + 0.45, s.now + 0.8, of="b" if bad else "a")
+    s.a.call("accept", tag="gift", timeout=0.5, takes=0.8, error="Unavailable")
+
+
 @story("deadlines-are-sharp")
 def always_a_little_late(s, bad):
     for _ in range(20):
