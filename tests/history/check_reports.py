@@ -13,6 +13,7 @@ from spans import Spans
 
 CLOCKS = 0.02  # how far a log's times may be from the tapes'
 PAGE_TAKES = 2  # at most, while an agent waits for a worker's counts
+ASKS_FOR = 1.0  # `tenure who` waits so long for a device
 WAKING = 0.1  # from the end of a pause until the agent begins a page
 ORDERS = {"operator": "fence", "ban": "ban", "reclaim": "reclaim", "key-revoked": "revoke"}
 
@@ -104,7 +105,8 @@ def who_names_the_holder(case):
     for call in answers(case, "who"):
         claim, answer = holder(case, call.block, call.earliest, call.latest), call.value
         gave_up = answer["state"] == "unknown" and answer["exit"] == 1
-        if claim and not (gave_up and out.touches(call.earliest, call.latest)):
+        stalled = excuses.stalls(call.process).measure(call.earliest, call.latest) > ASKS_FOR / 2
+        if claim and not (gave_up and (stalled or out.touches(call.earliest, call.latest))):
             said = [answer.get(key) for key in ("state", "head", "worker", "fenced")]
             right = said == ["owned", claim.head, claim.process.name, False]
             yield verdict(right, "it does not name the holder", call, *claim.story())

@@ -1432,6 +1432,15 @@ def names_another_worker(s, bad):
     s.a.read(claim)
 
 
+@story("who-names-the-holder")
+def gives_up_after_a_short_stall(s, bad):
+    names_another_worker(s, bad=False)
+    claim = s.a.claim(2)
+    s.machine.stall(s.now, s.now + (0.4 if bad else 1))
+    s.operator.call("who", block=2, value={"state": "unknown", "exit": 1}, owners=[], takes=1.05)
+    s.a.read(claim)
+
+
 @story("who-knows-past-owners")
 def forgets_an_owner(s, bad):
     owners = []
