@@ -4,7 +4,7 @@ import bisect
 from collections import defaultdict
 
 from excuses import spans
-from grounds import STALE, found_no_room, most_kept, weights
+from grounds import STALE, asks_between, asks_by_process, found_no_room, most_kept, pressures, weights
 from history import NEVER, host_in
 from promises import promise, unless_excused, verdict
 from spans import Spans
@@ -13,6 +13,9 @@ WITHIN = 3.0  # a host that asks fast enough has nine tenths of its share by the
 STEADY = 10.0
 WINDOW = 2.0
 MEMORY = 3.0  # a host wants more for a second after a refusal, and a manager's limit lasts for another
+# A worker's demand is steady once it has claimed for so long with no such pause, or its claim has waited.
+CLAIMED, PAUSE, WAITED = 4.0, 0.3, 0.25
+SEEN = 1.0  # the managers' view is at most this old
 
 
 def wants(case):
@@ -64,14 +67,50 @@ def most_held(case, head, start, end):
     )
 
 
+def steady_demand(case):
+    """When each worker's may have been steady, by docs/contributors/shares.md."""
+    found = {}
+    for process, calls in case.derive(asks_by_process).items():
+        times = [(call.start, min(call.end, process.last_seen + 1), call.wait) for call in calls]
+        unbroken = Spans((start, end + PAUSE) for start, end, _ in times) & case.derive(pressures)[process]
+        pairs = [(start + CLAIMED, end) for start, end in unbroken]
+        pairs += [(start + WAITED, end) for start, end, waits in times if waits]
+        found[process] = Spans((start, end) for start, end in pairs if start < end)
+    return found
+
+
+def may_be_modest(case, head, start, end):
+    """Below an even share, at some moment of that time."""
+    status, weight = next(case.history.statuses_from(end), None), case.derive(weights)
+    if not status:
+        return False
+    gained = sum(c.count for c in claims_between(case, head, start, status.latest) if c.error != "Refused")
+    holders = {head, *(host["head"] for host in status.value["hosts"] if host["blocks"])}
+    even = case.history.edges[-1] * weight[head] / sum(weight[each] for each in holders)
+    return host_in(status, head)["blocks"] - gained < even
+
+
+def must_yield(case, call):
+    """To the steady demand of a sibling that waits, or of another host that is below an even share."""
+    start, end = call.earliest - SEEN, call.latest
+
+    def has_a_say(process):
+        if process.head != call.head:
+            return may_be_modest(case, process.head, start, end)
+        return any(ask.wait and start < ask.latest for ask in asks_between(case, process, -NEVER, end))
+
+    steady = (process for process, when in case.derive(steady_demand).items() if when.touches(start, end))
+    return any(process is not call.process and has_a_say(process) for process in steady)
+
+
 def kept_from(case, call, free):
-    """The most free blocks that may have been kept from that claim. None are, within its host's share."""
+    """The most free blocks that may have been kept from that claim: within a share, for steady demand."""
     history, start = case.history, call.earliest - MEMORY
     rivals = [
         h for h in history.heads if h != call.head and case.derive(wants)[h].touches(call.start, call.end)
     ]
     held = most_held(case, call.head, call.earliest - 1, call.latest) if rivals else 0
-    if not rivals or held + call.count <= least_share(case, call.head):
+    if not rivals or (held + call.count <= least_share(case, call.head) and not must_yield(case, call)):
         return 0
     asked = sum(each.count for head in rivals for each in claims_between(case, head, start, call.latest))
     return min(asked + history.edges[-1] // 1000 + 1, most_kept(case, call, free))

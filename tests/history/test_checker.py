@@ -1913,6 +1913,42 @@ def room_is_kept_from_a_host_within_its_share(s, bad):
     (poor if bad else rich).fail_claim("Refused", "full")
 
 
+def refused_within_its_share(s, rival_has):
+    s.wait(0.1)
+    s.b.fail_claim("Refused", "full")
+    s.status(workers={"a": rival_has})
+    s.operator.records[-1]["value"]["hosts"][1]["blocks"] = 1
+
+
+def keep_asking(s, pause=0.0):
+    fill_but_for(s, 9)
+    for step in range(45):
+        s.wait(0.1 + pause * (step == 20))
+        s.status()
+        s.a.fail_claim("Refused", "full", count=2)
+
+
+@story("last-blocks-granted")
+def yields_to_a_rival_that_paused(s, bad):
+    keep_asking(s, pause=0.21 if bad else 0.19)
+    refused_within_its_share(s, rival_has=7)
+
+
+@story("last-blocks-granted")
+def yields_to_a_rival_that_has_an_even_share(s, bad):
+    keep_asking(s)
+    refused_within_its_share(s, rival_has=7 + bad)
+
+
+@story("last-blocks-granted")
+def yields_to_a_claim_that_hardly_waited(s, bad):
+    fill_but_for(s, 9)
+    watch_for(s, 2)
+    waited = 0.24 if bad else 0.26
+    s.a.fail_claim("Refused", "full", count=2, wait=True, timeout=waited, takes=waited)
+    refused_within_its_share(s, rival_has=7)
+
+
 @story("quota-parts-move")
 def refused_under_an_unused_quota(s, bad):
     s.a.call("tenant")
