@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 from inspector import seconds
@@ -22,6 +24,7 @@ class Actor:
         self.role = role
         self.head = head
         self.tape = Path(out) / f"{name}.tape"
+        self.counts, self.counted = Counter(), 0  # of the tape's calls, in its first so many bytes
         options = {"out": out, "name": name, "role": role, "head": head} | options
         argv = [shutil.which("setsid"), sys.executable, HERE / "roles.py", json.dumps(options, default=str)]
         # The child inherits the mask, so a signal that comes while it starts waits for it.
@@ -31,12 +34,15 @@ class Actor:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     def has_noted(self, op):
-        """Whether that is among its last records."""
+        """How many such calls it has begun."""
         if not self.tape.exists():
-            return False
+            return 0
         with self.tape.open("rb") as tape:
-            tape.seek(max(0, tape.seek(0, os.SEEK_END) - (1 << 18)))
-            return f'"op":"{op}"'.encode() in tape.read()
+            tape.seek(self.counted)
+            lines = tape.read().rpartition(b"\n")[0]
+        self.counted += len(lines)
+        self.counts.update(re.findall(rb'"op":"(\w+)"', lines))
+        return self.counts[op.encode()]
 
     def rest(self):
         self.process.send_signal(signal.SIGUSR1)

@@ -35,6 +35,7 @@ def outlive_lost_copies(turn, *change):
 @nemesis.card("host", "device", "managers", deck=DECK)
 def ban(turn):
     outlive_lost_copies(turn, "ban")
+    turn.stage.await_status()  # so that the ban is judged, however slowly the host's workers start
     turn.insist("unban")
 
 

@@ -176,6 +176,12 @@ class Stage:
         done = self.command("status", "--json")
         return json.loads(done.stdout) if done.returncode == 0 else None
 
+    def await_status(self):
+        """Returns once the operator has recorded one that began after this call."""
+        operator = self.living(None, "operator")[-1]
+        before = operator.has_noted("status")
+        wait_until(lambda: operator.has_noted("status") > before + 1, 120, "the operator has a status")
+
     def device_entry(self, index):
         status = self.status()
         return status["devices"][index] if status else {"state": "unreachable"}

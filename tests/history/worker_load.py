@@ -428,7 +428,7 @@ class User:
         """The child's status is 0 if the claim was inert there, and 1 if not."""
 
         def child():
-            signal.alarm(2)  # a sanitizer's own locks may be held at the fork
+            signal.alarm(2)  # its parent may be killed first
             try:
                 claim.write(0, b"\xdd" * 8, 0.2)
             except tenure.Unavailable:
@@ -437,7 +437,12 @@ class User:
                 os._exit(1)
 
         def parent():
-            return os.waitstatus_to_exitcode(os.waitpid(os.fork() or child(), 0)[1])
+            pid, due = os.fork() or child(), time.monotonic() + 2
+            while not (ended := os.waitpid(pid, os.WNOHANG))[0]:
+                if time.monotonic() > due:  # it may wait for a sanitizer's lock, before it runs anything
+                    os.kill(pid, signal.SIGKILL)
+                time.sleep(0.005)
+            return os.waitstatus_to_exitcode(ended[1])
 
         self.call("fork", parent, claim=claim.id)
 
