@@ -279,9 +279,10 @@ def metrics_count_calls(case):
         moments.sort()
     # An agent that wakes makes a page for a scrape that has given up. The next scrape may share that page.
     given_up = Spans((call.start, call.end) for call in case.history.calls("scrape") if not call.ok)
-    shared = {}
+    shared, paused = {}, {}
     for head in set(workers.values()):
         pauses = case.history.select("host agent", "pause", head=head)
+        paused[head] = spans(pauses)
         shared[head] = spans(each for each in pauses if given_up.touches(each.start, each.end)).extended(
             WAKING + PAGE_TAKES
         )
@@ -289,7 +290,10 @@ def metrics_count_calls(case):
         for name, labels, value in call.value:
             if name.startswith("worker") and labels["worker"] in workers:
                 key = labels["worker"], labels.get("reason")
-                shares = shared[workers[labels["worker"]]].touches(call.earliest, call.earliest)
-                since = call.earliest - PAGE_TAKES * shares
+                head = workers[labels["worker"]]
+                # A second pause keeps that page in hand.
+                asked = min(call.earliest, next(paused[head].onward(call.earliest), [NEVER])[0])
+                shares = shared[head].touches(asked, asked)
+                since = asked - PAGE_TAKES if shares else call.earliest
                 least, most = bisect.bisect(ended[key], since), bisect.bisect(begun[key], call.latest)
                 yield verdict(least <= value <= most, f"{key} is {value}, and not {least} to {most}", call)

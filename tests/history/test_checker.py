@@ -1522,6 +1522,18 @@ def old_count_with_no_page_under_way(s, bad):
     s.operator.call("scrape", value=[["worker_claims_total", {"worker": "a"}, 0]])
 
 
+@story("metrics-count-calls")
+def old_count_from_long_before_a_second_pause(s, bad):
+    s.fault("pause", "agent", 4, True, head=0)
+    s.operator.call("scrape", takes=3, error="TimeoutError")
+    s.wait(1.5)
+    s.a.claim(1)
+    s.wait(1.7 if bad else 0.2)
+    s.fault("pause", "agent", 4, True, head=0)
+    s.wait(3)
+    s.operator.call("scrape", takes=1, value=[["worker_claims_total", {"worker": "a"}, 0]])
+
+
 def scribble(s, claim, *runs, **fields):
     """Writes those runs from offset 1001."""
     where = {"claim": claim, "offset": 1001, "first": 2, "count": 1}
