@@ -6,6 +6,7 @@ from collections import defaultdict, namedtuple
 
 from check_calls import recorded_until
 from check_contents import readings
+from check_inserts import covers
 from check_recovery import NOT_YET_FULL, longest_run
 from check_shares import kept_from
 from excuses import spans
@@ -22,6 +23,7 @@ MANY_HOSTS = 32
 AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
+PLACE_STAYS = 2.0  # after the end of the contiguous claim that it is kept for
 
 # For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
 # that rivals had for a moment.
@@ -149,6 +151,24 @@ def may_be_given_up(case, call, device):
     return fewest - contested < BRIM * len(case.history.blocks_on(device))
 
 
+def waiting_runs(case):
+    claims = case.history.calls("claim")
+    return [c for c in claims if c.contiguous and c.wait and c.count > 1 and c.end - c.start > AFTERMATH]
+
+
+def kept_for_a_run(case, call, free):
+    """The most free blocks in one place, as docs/users/extents.md lets a manager keep it."""
+    if covers(case.excuses.managers_surely_out(), call.earliest - PLACE_STAYS, call.latest):
+        return 0
+    runs = (run for run in case.derive(waiting_runs) if run is not call and run.earliest < call.latest)
+    size = max((run.count for run in runs if call.earliest < busy(case, run, PLACE_STAYS)[1]), default=0)
+    devices = map(sorted, free if size else ())
+    counts = (
+        bisect.bisect_left(each, first + size) - at for each in devices for at, first in enumerate(each)
+    )
+    return max(counts, default=0)
+
+
 def judge_room(case, refusal, kept):
     """`kept` says how many free blocks may have been kept for others."""
     call, free, contested, alone = refusal
@@ -164,7 +184,9 @@ def judge_room(case, refusal, kept):
             for device in case.history.devices
         )
 
-    right = is_right(contested) or is_right(contested + kept(case, call, sum(map(len, free))))
+    right = is_right(contested) or is_right(
+        contested + kept(case, call, sum(map(len, free))) + kept_for_a_run(case, call, free)
+    )
     return verdict(right, f"the devices had {[*map(len, free)]} blocks free, less {contested} at most", call)
 
 

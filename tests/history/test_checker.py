@@ -1925,6 +1925,23 @@ def room_is_kept_from_a_host_within_its_share(s, bad):
     (poor if bad else rich).fail_claim("Refused", "full")
 
 
+def refused_after_a_run_waited(s, ago, *free):
+    fill_but_for(s, *free)
+    s.b.fail_claim("Refused", "full", count=4, contiguous=True, wait=True, timeout=0.2, takes=0.2)
+    s.wait(ago)
+    s.b.fail_claim("Refused", "full")
+
+
+@story("last-blocks-granted", "refusals-have-grounds")
+def place_is_kept_for_too_long(s, bad):
+    refused_after_a_run_waited(s, 2.1 if bad else 1.9, 9)
+
+
+@story("last-blocks-granted")
+def more_than_one_place_is_kept(s, bad):
+    refused_after_a_run_waited(s, 0.5, 9, 12 + bad)
+
+
 def refused_within_its_share(s, rival_has):
     s.wait(0.1)
     s.b.fail_claim("Refused", "full")
