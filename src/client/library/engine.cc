@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kInterruptCheck = 100ms;
 // How long the first grant is awaited from the devices that are slower than the quickest.
-constexpr Duration kStragglers = 200ms;
+// No claim waits for one that has granted nothing.
+constexpr Duration kStragglers = worker::Claimer::kPatience;
 
 }  // namespace
 
