@@ -1,0 +1,21 @@
+# Chance failures of the histories
+
+Single threads of the tests' processes were held up at random. With holds of at most 250 ms, 9 of 14 short histories failed.
+
+| What failed | Cause | Fix | Evidence |
+|---|---|---|---|
+| `hand-overs-end-on-time`, `deadlines` | The check. One sleeping thread measured a process's stalls, and missed those of the others | `watcher.py` looks at every thread from outside, and at every core's timers | Seen |
+| `batched-accesses-fail-alone`, `offers-lapse` | The check. Nothing measured a daemon's stalls | The same | Seen. The cause is inferred, since the holds were not listed |
+| `fitting-claim-granted` | [The product](a-new-worker-takes-a-late-device-for-full.md) | Connecting waits 500 ms for a device | Seen |
+| `who-names-the-holder` | The check excused no stall | `who` may give up after 0.5 s of stalls | Seen |
+| `last-blocks-granted`, seed 63 | The check did not know that a place is kept for a contiguous claim that waits | For the documented 2 s, it allows for one place of that size. Such claims are frequent, so the rule is now much looser while a manager runs | Seen. The three withheld blocks lay side by side |
+| `metrics-count-calls`, seed 63 | The check. A second pause kept an agent's page in hand | The page's age counts up to that pause | Seen |
+| A worker never rests | Its forked child hangs in a sanitizer before it has set its alarm | The parent kills it | Read |
+| The operator never rests | Its note was sought only in the last 256 KiB, and statuses follow it | The whole tape is read | Read |
+| `ban-outlives-wipe` is never judged | The ban stood for 0.6 s after the wipe | It stands until a status has shown it | Read |
+
+The watcher takes about a third of a core among 26. It also counts a thread that waits for a disk, so a history no longer shows a daemon that a slow disk delays.
+
+**A wrong guess:** that the watcher should note its own lateness as the other meters do. It is busier than they are, and on crowded cores that alone excused a quarter of the time. It now does so only from 60 ms.
+
+**What is left.** The audit's 10 s [do not stop for stalls](a-starved-proxy-fails-a-history.md). Time that a hypervisor takes from a running thread is seen only as a stall of its core's timers.
