@@ -31,6 +31,10 @@ class Lateness {
   bool late() const { return late_.load(std::memory_order_relaxed); }  // any thread may ask
   Duration late_for() const { return late() ? session_.runtime().now() - since_ : 0s; }
   bool was_late_since(Instant time) const { return late() || since_ >= time; }
+  // One that keeps stalling stays late, though each of its silences may be short.
+  bool may_answer(Duration patience) const {
+    return late_for() < patience || session_.claims().waits().present() < patience;
+  }
   // No other device will do. If it is late, it is asked at once, and its next answer ends that.
   void need();
 
