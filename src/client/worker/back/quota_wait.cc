@@ -7,44 +7,57 @@ namespace {
 
 constexpr Duration kQuotaLook = 500us;      // for each device: busy siblings soon use up what was moved
 constexpr Duration kQuotaPatience = 800ms;  // so that a refusal still comes within a second
+constexpr Duration kSilenceLook = 25ms;
 
-Future<Reply> read_quota(DeviceSession& session) {
-  return session.claims().load(HeadReading::ranges(session));
+Task<> end_if_silent(const Channel& channel, Instant from, std::function<void(Reply)> end) {
+  Runtime& runtime = channel.runtime();
+  co_await sleep(runtime, std::max<Duration>(from - runtime.now(), kSilenceLook));
+  while (!channel.seems_down()) co_await sleep(runtime, kSilenceLook);
+  end({Status::kBroken});
+}
+
+// After `patient_until` it waits for a device that is slow, but not for one that is silent.
+Task<Reply> read_quota(std::shared_ptr<DeviceTenancy> tenancy, Instant patient_until) {
+  Channel& channel = tenancy->session.claims();
+  Future<Reply> reading = channel.load(HeadReading::ranges(tenancy->session));
+  const Task<> watching = end_if_silent(channel, patient_until, reading.setter());
+  Reply reply = co_await reading;
+  co_return reply;
 }
 
 }  // namespace
 
-Task<QuotaWait::Prospect> QuotaWait::look(Want want, std::map<size_t, BlockCount> earlier) {
+Task<QuotaWait::Prospect> QuotaWait::look(Want want, Instant end, std::map<size_t, BlockCount> earlier) {
   const BlockCount blocks = want.blocks;
   // The parts move only while every device answers.
   if (router_.answering() != router_.serving()) co_return Prospect::kNone;
   looked_ = router_.runtime().now();
-  std::vector<std::pair<std::shared_ptr<DeviceTenancy>, Future<Reply>>> readings;
+  std::vector<std::pair<size_t, Task<Reply>>> readings;
   for (const size_t device : members(router_.serving())) {
-    readings.emplace_back(router_.tenancy(device), read_quota(router_.tenancy(device)->session));
+    readings.emplace_back(device, read_quota(router_.tenancy(device), end));
   }
   control::Policy policy;
   const bool is_first = earlier.empty();
   BlockCount held = 0;
   bool grants = false;
   std::optional<size_t> place;
-  for (auto& [tenancy, future] : readings) {
-    const Reply reply = co_await future;
+  for (auto& [device, task] : readings) {
+    const Reply reply = co_await task;
     if (!reply.ok()) co_return Prospect::kNone;
     const auto reading = HeadReading::of(reply.payload);
     policy.merge(reading.quota());
     const BlockCount here = reading.held();
-    held += std::min(here, earlier.try_emplace(tenancy->device, here).first->second);
+    held += std::min(here, earlier.try_emplace(device, here).first->second);
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
-    if (want.runs_on && !(*want.runs_on)[tenancy->device]) continue;
+    if (want.runs_on && !(*want.runs_on)[device]) continue;
     grants |= here + blocks <= reading.policy.allotment.limit();
-    if (reading.is_tended(reply.now)) place = place.value_or(tenancy->device);
+    if (reading.is_tended(reply.now)) place = place.value_or(device);
   }
   quota_ = policy.limit(Head{}).value_or(0);
   if (grants) co_return Prospect::kNow;
   // The devices are not read at one moment, so a sibling that moved between two of them may count twice.
   if (place && held + blocks > quota_ && blocks <= quota_ && is_first) {
-    Task<Prospect> again = look(want, std::move(earlier));
+    Task<Prospect> again = look(want, end, std::move(earlier));
     const Prospect prospect = co_await again;
     co_return prospect;
   }
@@ -58,13 +71,16 @@ Task<bool> QuotaWait::may_be_above(BlockCount quota) {
   if (usable.none()) co_return true;
   const size_t home = home_of(router_.grant().head, router_.devices());
   const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(usable[home] ? home : *members(usable));
-  const Reply reply = co_await read_quota(tenancy->session);
+  // Without an answer the devices judge the claim, so time is left for that.
+  Task<Reply> reading = read_quota(tenancy, router_.runtime().now() + kQuotaPatience / 2);
+  const Reply reply = co_await reading;
   co_return !reply.ok() || HeadReading::of(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
 }
 
 void QuotaWait::ask(BlockCount blocks) {
   if (router_.serving().count() == 1 || asking_.running()) return;
-  if (router_.runtime().now() >= looked_ + kQuotaPatience) asking_ = look({blocks}, {}).in_background();
+  const Instant now = router_.runtime().now();
+  if (now >= looked_ + kQuotaPatience) asking_ = look({blocks}, now + kQuotaPatience, {}).in_background();
 }
 
 Task<bool> QuotaWait::await(Want want) {
@@ -75,7 +91,7 @@ Task<bool> QuotaWait::await(Want want) {
   const bool routine =
       !want.insists && runtime.now() < refused_ + kQuotaPatience && at_stake < always_waits_from(quota_);
   for (bool again = !routine || runtime.now() >= looked_ + kQuotaPatience; again;) {
-    Task<Prospect> looking = look(want, {});
+    Task<Prospect> looking = look(want, end, {});
     const Prospect prospect = co_await looking;
     if (prospect == Prospect::kNow) co_return true;
     again = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;

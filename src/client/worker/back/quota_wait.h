@@ -31,9 +31,9 @@ class QuotaWait {
  private:
   enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
 
-  // It tells the managers if a move would help.
+  // It tells the managers if a move would help. From `end` on it waits for no silent device.
   // `earlier` has what the host held on each device in a look that found too little of the quota left.
-  Task<Prospect> look(Want want, std::map<size_t, BlockCount> earlier);
+  Task<Prospect> look(Want want, Instant end, std::map<size_t, BlockCount> earlier);
 
   const Router& router_;
   Demand& demand_;

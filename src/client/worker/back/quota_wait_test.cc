@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/worker/testing.h"
@@ -39,17 +38,22 @@ TEST(QuotaWait, AQuotaThatNoDeviceConfirmsIsNoGroundForARefusal) {
   EXPECT_EQ(answer, "granted");
 }
 
-// A known issue: journal/bugs/a-quotas-refusal-waits-for-a-silent-device.md.
-TEST(QuotaWait, ADeviceThatFallsSilentAsItIsAskedToConfirmDelaysNoRefusalByASecond) {
-  control::TestPool pool;
-  WorkerCore core(pool);
-  core.update(grant_on_new_devices(pool, 2, 1000));
+void split_a_quota_of_ten(control::TestPool& pool) {
   for (device::Rig& rig : pool.rigs) {
     rig.set_policy(0, offsetof(PolicyRecord, quota), 10 + 1);
     ASSERT_EQ(rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment), 0,
                                Allotment().changed_to(5).bits()),
               Status::kOk);
+    rig.manager.send_store(control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended)),
+                           bytes_of(device::kStart + pool.now().time_since_epoch()));
   }
+}
+
+TEST(QuotaWait, ADeviceThatFallsSilentAsItIsAskedToConfirmDelaysNoRefusalByASecond) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 1000));
+  split_a_quota_of_ten(pool);
   show_a_quota_of_ten(pool);
 
   pool.down[home_of(Head{}, 2)] = true;
@@ -57,9 +61,47 @@ TEST(QuotaWait, ADeviceThatFallsSilentAsItIsAskedToConfirmDelaysNoRefusalByASeco
   core.claim({20}, 10s,
              [&](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); });
   pool.pass(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(answer, "") << "no answer in time", "no answer in time");
-  pool.pass(100ms);
   EXPECT_NE(answer.find("refused (quota)"), std::string::npos) << answer;
+}
+
+TEST(QuotaWait, ADeviceThatFallsSilentDuringTheWaitForAMoveDelaysNoRefusalByASecond) {
+  for (Duration silent_from = 50us; silent_from < 1s; silent_from += std::min<Duration>(silent_from, 50ms)) {
+    control::TestPool pool;
+    std::string answer;
+    WorkerCore core(pool);
+    core.update(grant_on_new_devices(pool, 2, 1000));
+    split_a_quota_of_ten(pool);
+    pool.pass(50ms);
+    core.claim({8}, 10s,
+               [&](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); });
+    pool.pass(silent_from);
+    pool.down[1] = true;
+    pool.pass(1s - silent_from);
+    EXPECT_NE(answer.find("refused (quota)"), std::string::npos) << silent_from.count() << answer;
+  }
+}
+
+TEST(QuotaWait, ReadingsOfASlowLinkAreAwaitedPastThePatience) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 1000));
+  pool.round_trip = 350ms;
+  Demand demand(core.router(), [] {});
+  QuotaWait quota(core.router(), demand);
+  for (int count = 0; count < 20; ++count) {
+    for (const size_t device : {0, 1})
+      std::ignore = core.router().tenancy(device)->session.claims().load(pool.rigs[0].layout.header.start, 8);
+    pool.pass(351ms);
+  }
+  split_a_quota_of_ten(pool);
+  Task<bool> fits = quota.await({.blocks = 8});
+  pool.pass(750ms);
+  device::Rig& rig = pool.rigs[1];
+  ASSERT_EQ(
+      rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment),
+                       Allotment().changed_to(5).bits(), Allotment().changed_to(5).changed_to(8).bits()),
+      Status::kOk);
+  EXPECT_TRUE(pool.run(std::move(fits)));
 }
 
 // As if it had claimed on one device and released on the other between their two readings.
