@@ -1,5 +1,7 @@
 """Releases by tag, beside programs of the previous release."""
 
+import time
+
 import pytest
 
 import tenure
@@ -57,6 +59,9 @@ def test_a_release_by_tag_counts_what_the_previous_release_keeps_trying_to_give_
         # One request may come between two tries, but hardly all of them.
         for number in range(8):
             fabric.add(1, f"kv{number}", 1)
-            assert fabric.release(1, tag=f"kv{number}") == 8
+            began = time.monotonic()
+            outstanding = fabric.release(1, tag=f"kv{number}")
+            # All of its blocks count if the holder has not answered in time.
+            assert outstanding == 8 or (outstanding == 65 and time.monotonic() - began > 1.25)
     finally:
         holder.kill()

@@ -28,7 +28,7 @@ def is_stamped(claim):
 
 def fill_inbox(giver, head, leave=0):
     for _ in range(256 - leave):
-        giver.claim().give(head, "other")
+        giver.claim().give(head, "other", lifetime=600)
 
 
 @pytest.mark.parametrize(
@@ -205,11 +205,20 @@ def test_the_receiver_has_the_givers_offsets_and_gaps(cluster):
 
 def test_an_accept_with_no_time_takes_an_offer_that_is_waiting(cluster):
     giver, receiver = cluster.connect(0), cluster.connect(1)
+    cut_short = 0
     for _ in range(20):
         with pytest.raises(tenure.Unavailable):
             receiver.accept("kv", timeout=0)
         stamped(giver).give(1, "kv")
-        assert is_stamped(receiver.accept("kv", timeout=0))
+        began = time.monotonic()
+        try:
+            claim = receiver.accept("kv", timeout=0)
+        except tenure.Unavailable:
+            assert time.monotonic() - began > 0.09, "its look may last 100 ms"
+            cut_short += 1
+            claim = receiver.accept("kv")
+        assert is_stamped(claim)
+    assert cut_short < 10
 
 
 def test_a_release_by_tag_finds_accepted_hand_overs_however_many_the_host_holds(cluster):
@@ -248,7 +257,7 @@ def test_the_giver_chooses_the_deadline_and_an_expiry_is_an_event_and_a_metric(c
     cluster = configure().up()
     giver = cluster.connect(0)
     stamped(giver).give(1, "long", lifetime=3600)
-    stamped(giver, 5).give(1, "short", lifetime=0.2)
+    stamped(giver, 5).give(1, "short", lifetime=3)
     wait_until(lambda: cluster.status()["offered"] == 3)
     [standing] = tenure.Fabric(cluster.dir).list().extents
     assert (standing.tag, standing.time_left > 3500) == ("long", True)

@@ -12,7 +12,7 @@ from harness import TENURE, run, wait_until
 def test_a_request_by_size_is_heard_once_and_met_by_blocks_of_any_device(configure):
     cluster = configure(size="2GiB", devices=2).up()
     worker, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
-    claims = sorted((worker.claim() for _ in range(1000)), key=lambda claim: claim.blocks)
+    claims = sorted((worker.claim(wait=True) for _ in range(1000)), key=lambda claim: claim.blocks)
     requests = worker.release_requests()
     assert fabric.release(0, blocks=200) == 200
     assert [each.outstanding for each in fabric.list().releases] == [200]
@@ -110,7 +110,7 @@ def test_a_request_by_size_reaches_a_worker_whose_claims_have_moved_to_another_d
 def test_a_request_that_one_device_has_no_place_for_stands_on_none(configure):
     cluster = configure(size="64MiB", devices=2).up()
     worker, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
-    claims = worker.claim_many([16, 16])
+    claims = worker.claim_many([16, 16], wait=True)
     for _ in range(26):
         fabric.release(0, range=range(16, 17), lifetime=600)
     with pytest.raises(tenure.Unavailable, match="too many"):

@@ -11,7 +11,9 @@ namespace {
 
 class Offers : public testing::Test {
  protected:
-  Offers() { core.update(grant_on_new_devices(pool, 1, kSegmentBlocks)); }
+  explicit Offers(size_t devices = 1, BlockCount blocks = kSegmentBlocks) {
+    core.update(grant_on_new_devices(pool, devices, blocks));
+  }
 
   auto keep(Handle& handle) {
     return [&handle](Result<Handle> result) { handle = result.ok() ? result.value() : nullptr; };
@@ -105,6 +107,56 @@ TEST_F(Offers, AReleaseByTagFindsItsOwnBlocksInAJoinedClaim) {
   EXPECT_EQ(heard[0].claims, std::vector{joined->id});
   EXPECT_EQ(heard[0].blocks,
             (std::vector<uint64_t>{raw(parts[1]->entries[0].block), raw(parts[1]->entries[1].block)}));
+}
+
+class OffersOnTwoDevices : public Offers, public testing::WithParamInterface<std::array<size_t, 4>> {
+ protected:
+  using Place = std::pair<size_t, Block>;
+  static Place place_of(const Handle& handle) { return {handle->tenancy->device, handle->entries[0].block}; }
+
+  // Gives a block on each of the parameter's devices in turn.
+  OffersOnTwoDevices() : Offers(2, 2) {
+    std::multimap<size_t, Handle> claims;
+    while (const Handle handle = claim(1)) claims.emplace(handle->tenancy->device, handle);
+    for (const size_t device : GetParam()) {
+      const Handle handle = claims.extract(device).mapped();
+      given.push_back(place_of(handle));
+      core.extents().give(handle, 0, "tag", 60s, 1s, [](const Result<>& done) { EXPECT_TRUE(done.ok()); });
+      pool.pass(20ms);
+    }
+  }
+
+  std::vector<Place> given;
+};
+
+INSTANTIATE_TEST_SUITE_P(, OffersOnTwoDevices,
+                         testing::ValuesIn(std::vector<std::array<size_t, 4>>{
+                             {0, 1, 0, 1}, {1, 0, 0, 1}, {0, 0, 1, 1}}));
+
+TEST_P(OffersOnTwoDevices, AreAcceptedOldestFirstThoughAcceptsTimeOutAtEveryStep) {
+  pool.lag[0] = 1ms;
+  for (const Place& expected : given) {
+    Handle handle;
+    for (Duration timeout = 25us; !handle && timeout < 50ms; timeout += 25us) {
+      core.extents().accept("tag", 1, timeout, keep(handle));
+      pool.pass(timeout + 1us);
+    }
+    ASSERT_TRUE(handle);
+    EXPECT_EQ(place_of(handle), expected);
+  }
+}
+
+TEST_P(OffersOnTwoDevices, ASilentOneHardlyDelaysAnAccept) {
+  ASSERT_EQ(place_of(accept("tag")), given[0]);
+  pool.down[0] = true;
+  for (const Place& expected : given | std::views::drop(1)) {
+    if (expected.first == 0) continue;
+    Handle handle;
+    core.extents().accept("tag", 1, 199ms, keep(handle));
+    pool.pass(200ms);
+    ASSERT_TRUE(handle);
+    EXPECT_EQ(place_of(handle), expected);
+  }
 }
 
 class PutBack : public Offers {
