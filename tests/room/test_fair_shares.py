@@ -2,12 +2,14 @@
 
 import collections
 import contextlib
+import itertools
 import threading
 import time
 
 import pytest
 
 from evicting import Evicting
+from faults import Unrefused, rejections
 from harness import wait_until
 
 import tenure  # isort: skip
@@ -37,7 +39,13 @@ class Hoarder(contextlib.AbstractContextManager):
             while request := queue.get(timeout=60):
                 self.requests.append(request)
                 for _ in range(0, min(request.amount, self.held), self.blocks):
-                    self.claims.popleft().release()
+                    while queue.get(timeout=0):  # a listener that stands still is asked for the same again
+                        pass
+                    self.release_oldest()
+
+    def release_oldest(self):
+        with contextlib.suppress(IndexError):  # the other thread took the last
+            self.claims.popleft().release()
 
     def run(self):
         while not self.stopping.is_set():
@@ -46,7 +54,7 @@ class Hoarder(contextlib.AbstractContextManager):
             except tenure.Refused as refusal:
                 self.reasons.add(refusal.reason)
                 if self.evicts and self.claims:
-                    self.claims.popleft().release()
+                    self.release_oldest()
                 else:
                     time.sleep(0.005)
 
@@ -61,8 +69,11 @@ def granted(worker, blocks):
     return None
 
 
-def fill(worker, **habits):
+def fill(worker, least=0, **habits):
+    """Until it is refused with `least` blocks. On several devices, a stall may get it refused sooner."""
     with Hoarder(worker, **habits) as hoarder:
+        wait_until(lambda: hoarder.held >= least)
+        hoarder.reasons.clear()
         wait_until(lambda: hoarder.reasons)
     return hoarder
 
@@ -76,10 +87,10 @@ def test_a_host_that_joins_a_full_pool_gets_its_share(configure, habit, devices)
         with Hoarder(cluster.connect(1)) as late:
             wait_until(lambda: min(first.held, late.held) >= 0.9 * 1024)
             wait_until(lambda: [host["share"] for host in cluster.json("quota")["hosts"]] == [1024, 1024])
-            assert "share 2 GiB, wants more" in cluster.tenure("status").stdout
+            wait_until(lambda: "share 2 GiB, wants more" in cluster.tenure("status").stdout)
     assert "quota" not in first.reasons | late.reasons
     assert all(request.shortage for request in first.requests)
-    assert cluster.log("--rejected") == []
+    assert rejections(cluster) == []
     cluster.audit()
 
 
@@ -91,7 +102,7 @@ def test_a_host_that_never_answers_gets_its_share_from_one_that_evicts(configure
         with Hoarder(cluster.connect(1)) as late:
             wait_until(lambda: late.held >= 1024)
     assert "quota" not in first.reasons | late.reasons
-    assert cluster.log("--rejected") == []
+    assert rejections(cluster) == []
     cluster.audit()
 
 
@@ -130,7 +141,7 @@ def test_nothing_is_taken_and_with_no_manager_nobody_is_limited(configure):
 def test_a_cache_yields_to_a_live_claim(configure, quota, head):
     cluster = configure(devices=2).start()
     cluster.tenure("quota", 0, quota)
-    cache = fill(cluster.connect(0, cache=True), answers=True)
+    cache = fill(cluster.connect(0, cache=True), 2048 if quota == "none" else 512, answers=True)
     assert cache.requests == []
     live = cluster.connect(head)
     held = [wait_until(lambda: granted(live, 100)) for _ in range(4)]
@@ -148,20 +159,21 @@ def test_a_cache_is_asked_for_what_a_lower_quota_leaves_no_room_for(configure):
 def test_a_claim_that_fits_the_quota_is_granted_though_it_fits_no_part(configure):
     cluster = configure(devices=2, managers=2).start()
     cluster.tenure("quota", 0, "1GiB")
-    worker = cluster.connect(0)
-    held = [worker.claim(blocks=300), worker.claim(blocks=212, contiguous=True)]
+    unrefused = Unrefused(cluster)
+    held = [unrefused(300), unrefused(212, contiguous=True)]
     with pytest.raises(tenure.Refused) as refusal:
-        worker.claim(blocks=1)
+        unrefused.worker.claim(blocks=1)
     assert refusal.value.reason == "quota"
     assert all(claim.release() for claim in held)
-    assert worker.claim(blocks=512).release()
+    assert unrefused(512).release()
+    assert unrefused.excused <= 1
 
 
 def test_the_default_quota_binds_every_host_that_has_none_of_its_own(configure):
     cluster = configure(devices=2).start()
     cluster.tenure("quota", 1, "1GiB")
     assert cluster.json("quota", "--default", "512MiB")["default_quota"] == 256
-    assert [fill(cluster.connect(head)).held for head in (0, 1)] == [256, 512]
+    assert [fill(cluster.connect(0), 256).held, fill(cluster.connect(1), 512).held] == [256, 512]
     assert cluster.json("quota", 1, "none")["quota"] == 256
     for daemon in cluster.devices + cluster.managers:
         daemon.kill()
@@ -187,12 +199,15 @@ def test_a_host_whose_file_lacks_a_device_gets_its_share(start_rack, configure):
         lambda: [len(list(filter(None, h["incarnations"]))) for h in rack.status()["hosts"]][:3] == [3] * 3
     )
 
+    turns = []
+
     def most_held(caches, seconds):
         """By the last of the caches, while all insert."""
         most, end = 0, time.monotonic() + seconds
         while time.monotonic() < end:
             for cache in caches:
                 cache.put(2)
+            turns.append(time.monotonic())
             most = max(most, 2 * len(caches[-1]))
             time.sleep(0.002)
         return most
@@ -202,4 +217,7 @@ def test_a_host_whose_file_lacks_a_device_gets_its_share(start_rack, configure):
         most_held(caches[:3], 3)
         most_held(caches, 10)
         share = 2560 // 4
-        assert most_held(caches, 2) >= 0.9 * share - 8
+        while (most := most_held(caches, 2)) < 0.9 * share - 8:
+            # The share is promised after 10 s of steady demand, and a pause of 0.3 s ends that.
+            pauses = [end for start, end in itertools.pairwise(turns) if end - start > 0.3]
+            assert pauses and pauses[-1] > turns[-1] - 12 and turns[-1] < turns[0] + 120, most

@@ -12,7 +12,7 @@ import pytest
 
 import tenure
 import tenure.aio
-from faults import claim_until_refused
+from faults import Unrefused, claim_until_refused
 from harness import BLOCK, wait_until
 from hints import GARBAGE, homes_offset
 
@@ -146,8 +146,9 @@ def test_a_short_last_segment_is_used_and_never_passed(configure):
 
 def test_claims_spill_over_to_the_other_devices(configure):
     cluster = configure(size="8GiB", devices=4).up()
-    claims, reason = claim_until_refused(cluster.connect(), 8)
-    assert (len(claims) * 8, reason) == (8 * SEGMENT, "full")
+    claim = Unrefused(cluster)
+    _held = [claim(8) for _ in range(SEGMENT)]
+    assert claim_until_refused(claim.worker, 8) == ([], "full")
 
 
 def test_runs_that_one_worker_asks_for_at_once_do_not_refuse_each_other(configure):

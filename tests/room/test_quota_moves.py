@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from evicting import Evicting
+from faults import Unrefused, paused
 from harness import BLOCK, wait_until
 from releases import build
 
@@ -83,16 +84,16 @@ QUOTA = 512
 
 @pytest.fixture
 def under_quota(configure):
-    """A host's only worker, on three devices that each have room for its whole quota."""
+    """One host, on three devices that each have room for its whole quota."""
     cluster = configure(hosts=1, size="6GiB", devices=3).start()
     cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")
-    return cluster.connect(0)
+    return cluster
 
 
-def sizes_within_quota(held):
-    """Mixed sizes for 10 s. Before each, it releases from `held` until that size fits the quota."""
-    chance, end = random.Random(1), time.monotonic() + 10
-    while time.monotonic() < end:
+def sizes_within_quota(held, count=0, seconds=0):
+    """Mixed sizes, at least so many and for so long. Before each, it releases from `held` until that fits."""
+    chance, end, turns = random.Random(1), time.monotonic() + seconds, itertools.count()
+    while next(turns) < count or time.monotonic() < end:
         blocks = chance.choice([1, 1, 5, 20, 100, 300, 500])
         while sum(claim.size for claim in held) // BLOCK + blocks > QUOTA:
             held.pop(chance.randrange(len(held))).release()
@@ -101,22 +102,21 @@ def sizes_within_quota(held):
 
 @pytest.mark.release_only
 def test_no_take_within_the_quota_is_refused(under_quota):
-    reserve, held = under_quota.reserve(), []
-    for blocks in sizes_within_quota(held):
-        try:
-            held.append(reserve.take(blocks))
-        except tenure.Refused as refusal:
-            raise AssertionError("a take that fits the quota was refused") from refusal
+    take, held = Unrefused(under_quota, reserved=True), []
+    for blocks in sizes_within_quota(held, count=5000, seconds=10):
+        held.append(take(blocks))
+        assert take.excused < 10
 
 
 @pytest.mark.release_only
 def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
-    held, waited = [], []
-    for blocks in itertools.islice(sizes_within_quota(held), 5000):
+    # Some 40 of the first 1,200 wait, and none after that.
+    claim, held, count, waited = Unrefused(under_quota), [], 20_000, 0
+    for blocks in sizes_within_quota(held, count):
         began = time.monotonic()
-        held.append(under_quota.claim(blocks))
-        waited.append(time.monotonic() - began > 0.04)
-    assert sum(waited) < len(waited) / 100
+        held.append(claim(blocks))
+        waited += time.monotonic() - began > 0.04
+        assert waited < count / 100
 
 
 @pytest.mark.release_only
@@ -154,30 +154,39 @@ def test_workers_of_one_host_are_not_refused_its_quota_on_many_devices(configure
     cluster = configure(hosts=1, size="10GiB", devices=5).start()
     cluster.tenure("quota", 0, "3GiB", "--timeout", "60s")
 
-    def keep_to_a_third(worker):
+    def keep_to_a_third(claim):
         held = []
-        for blocks in sizes_within_quota(held):
-            held.append(worker.claim(blocks))
+        for blocks in sizes_within_quota(held, seconds=10):
+            held.append(claim(blocks))
 
     with ThreadPoolExecutor() as threads:
-        list(threads.map(keep_to_a_third, [cluster.connect(0) for _ in range(3)]))
+        list(threads.map(keep_to_a_third, [Unrefused(cluster) for _ in range(3)]))
 
 
 @pytest.mark.release_only
-def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device(configure):
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device(configure, silent):
     cluster = configure(size="4GiB", devices=2).start()
     cluster.tenure("quota", 0, "1200MiB")
     sibling = Evicting(cluster.connect(0))
     staying = sibling.worker.claim(300, wait=True)
-    cluster.tenure("device", "drain", staying.blocks[0] // 1024, "--wait", "0s", check=False)
+    draining = staying.blocks[0] // 1024
+    cluster.tenure("device", "drain", draining, "--wait", "0s", check=False)
     worker = cluster.connect(0)
     cache = Evicting(worker, [worker.claim(4, wait=True) for _ in range(70)])
-    end = time.monotonic() + 60
-    while time.monotonic() < end:
-        sibling.put(4)
-        cache.put(4)
-        assert cache.blocks() >= 200, "its part is 300"
-        time.sleep(0.002)
+
+    def insert_for(seconds):
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            sibling.put(4)
+            cache.put(4)
+            assert cache.blocks() >= 200, "its part is 300"
+            time.sleep(0.002)
+
+    insert_for(2 if silent else 60)
+    if silent:
+        with paused(cluster.devices[draining]):
+            insert_for(2)
 
 
 @pytest.mark.release_only

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
 import random
 import time
@@ -10,17 +11,23 @@ import pytest
 
 import tenure
 import tenure.aio
-from faults import Cuts, settles_at
+from faults import Cuts, paused, settles_at
 from harness import BLOCK, wait_until
 
 
 def test_a_take_is_an_ordinary_claim_that_needs_no_device(daemons):
     worker = daemons.connect(0)
-    with worker.reserve(blocks=256) as reserve:
-        assert reserve.block_count == daemons.status()["owned"] == 256
-        daemons.devices[0].pause()
-        claims = [reserve.take(4, timeout=0) for _ in range(16)]
-        daemons.devices[0].resume()
+
+    def taken_without_the_device():
+        """Never true of takes that need it. False if this test is held up, since an idle reserve shrinks
+        each second, and serves nothing from a device that it knows to be silent."""
+        with worker.reserve(blocks=256) as reserve, contextlib.suppress(tenure.Unavailable):
+            if reserve.block_count == daemons.status()["owned"] == 256:
+                with paused(daemons.devices[0]):
+                    return reserve, [reserve.take(4, timeout=0) for _ in range(16)]
+        return None
+
+    reserve, claims = wait_until(taken_without_the_device)
     assert len({block for claim in claims for block in claim.blocks}) == 64
     assert daemons.status()["owned"] == 64
 
@@ -127,6 +134,8 @@ def test_a_reserve_gives_its_blocks_back_when_asked_and_its_program_hears_nothin
     worker = cluster.connect(0)
     heard = worker.release_requests()
     reserve = worker.reserve(100)
+    wait_until(lambda: reserve.try_take(60)).release()  # or it would shrink after one second, and not five
+    wait_until(lambda: reserve.block_count == 100)
     cluster.tenure("extent", "release", "--head", 0, *way, "--wait", "3s")
     assert reserve.block_count == 0
     assert heard.get(timeout=0) is None

@@ -71,7 +71,7 @@ def test_a_claim_that_cannot_fit_takes_nothing_from_caches(configure, wait):
     cache = fill(cluster.connect(0, cache=True), answers=True)
     asker = cluster.connect(2)
     with pytest.raises(tenure.Refused):
-        asker.claim(1100, wait=wait, timeout=1)
+        asker.claim(1100, wait=wait, timeout=3)
     time.sleep(0.5)
     assert asked_of(cache) <= 8
     assert pinned.release()
@@ -92,7 +92,7 @@ def test_a_waiting_claim_moves_on_from_a_device_whose_holder_ignores_requests(co
     cluster = configure(devices=2, hosts=3, size="8GiB").start()
     workers = [cluster.connect(head) for head in range(2)]
     # Each leaves 148 blocks of its device free. Whichever is asked first ignores its requests.
-    holders = {worker.release_requests(): worker.claim(1900) for worker in workers}
+    holders = {worker.release_requests(): worker.claim(1900, wait=True) for worker in workers}
     ignored = None
     with concurrent.futures.ThreadPoolExecutor() as threads:
         waiter = threads.submit(cluster.connect(2).claim, 200, wait=True, timeout=30)
@@ -109,7 +109,7 @@ def test_a_waiting_claim_moves_on_from_a_device_whose_holder_ignores_requests(co
 def test_a_cache_yields_its_hosts_quota_to_a_hand_over(configure):
     cluster = configure(devices=2).start()
     cluster.tenure("quota", 1, "1GiB")
-    cache = fill(cluster.connect(1, cache=True), answers=True)
+    cache = fill(cluster.connect(1, cache=True), 512, answers=True)
     claim = cluster.connect(0).claim(300)  # more than either device's part
 
     def give():

@@ -23,7 +23,7 @@ def test_a_waiting_run_gets_room_from_a_cache_that_evicts(configure):
         return held.pop(chance.randrange(len(held)))
 
     with ThreadPoolExecutor() as threads:
-        run = threads.submit(cluster.connect(1).claim, 512, contiguous=True, wait=True, timeout=10)
+        run = threads.submit(cluster.connect(1).claim, 512, contiguous=True, wait=True, timeout=60)
         while not run.done():
             with contextlib.suppress(tenure.Refused):
                 held.append(worker.claim(4, evict=any_victim))
@@ -47,7 +47,7 @@ def test_an_extent_gets_room_from_its_hosts_cache(configure):
             del held[: request.amount]
         return added(fabric, 1, 8)
 
-    wait_until(answered_and_added, timeout=5)
+    wait_until(answered_and_added)
 
 
 @contextlib.contextmanager

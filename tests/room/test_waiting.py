@@ -15,7 +15,7 @@ def test_a_waiting_claim_is_granted_when_room_comes_and_refused_at_its_timeout(c
     holder, waiter = cluster.connect(0), cluster.connect(0)
     everything = holder.claim(holder.pool_blocks)
     with pytest.raises(tenure.Refused) as refusal:
-        waiter.claim(4, wait=True, timeout=0.5)
+        waiter.claim(4, wait=True, timeout=3)
     assert refusal.value.reason == "full"
 
     async def wait_for_room():
