@@ -149,7 +149,7 @@ def test_two_machines_with_one_head_do_not_keep_unseating_each_other(configure, 
         time.sleep(1)
         assert cluster.host(0)["incarnation"] == 2
         with pytest.raises(tenure.Unavailable, match="another agent has attached"):
-            cluster.connect(0, timeout=1)
+            cluster.connect(0, timeout=3)
         wait_until(lambda: "another agent has attached" in get(address(cluster, "host"), "/readyz")[1])
     finally:
         rival.stop()

@@ -67,11 +67,13 @@ def test_a_stream_of_rings_reaches_each_worker_as_a_few(configure):
                     giver.claim(1).give(0, "kv")
             query(cluster, "metrics")
             kinds = []
+            while "ring" not in kinds:
+                kinds.append(json.loads(peer.recv(4096))["type"])
             peer.settimeout(0.5)
             with pytest.raises(TimeoutError):
                 while True:
                     kinds.append(json.loads(peer.recv(4096))["type"])
-    assert 0 < kinds.count("ring") < 10
+    assert kinds.count("ring") < 10
 
 
 def test_a_long_list_of_objects_is_refused_at_once(configure):

@@ -222,7 +222,7 @@ def test_one_silent_device_of_several_costs_only_its_own_blocks(configure, trans
 def test_a_wiped_device_of_several_costs_only_its_own_blocks(configure, transport):
     cluster = configure(transport=transport, devices=2, size="8GiB").start()
     worker = cluster.connect(0)
-    lost, kept = sorted((worker.claim(1500), worker.claim(1500)), key=lambda claim: claim.blocks[0])
+    lost, kept = sorted((worker.claim(1500, wait=True) for _ in range(2)), key=lambda claim: claim.blocks[0])
     load = Load(cluster, 0, 1)
     with dead(cluster.devices[0]):
         cluster.devices[0].wipe_memory()
@@ -236,7 +236,7 @@ def test_a_wiped_device_of_several_costs_only_its_own_blocks(configure, transpor
 def test_a_host_that_dies_while_a_device_is_down_is_swept_on_each(configure, transport):
     cluster = configure(transport=transport, devices=2, size="8GiB").start()
     victim = cluster.spawn_worker(0)
-    victim.claim(1500), victim.claim(1500)
+    victim.claim(1500, wait=True), victim.claim(1500, wait=True)
     with dead(cluster.devices[0]):
         cluster.agents[0].kill()
         victim.kill()

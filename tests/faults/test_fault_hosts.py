@@ -88,9 +88,9 @@ def test_all_hosts_cut_off_together_lose_nothing(configure, transport, seconds):
     cuts = Cuts(cluster)
     load = Load(cluster.start(), 0, 3, 7)
     with cuts.cut("host", *range(8)):
-        time.sleep(0.5)
+        time.sleep(2)  # for a claim that was answered to be counted
         before = load.ask("churning.claims()")
-        time.sleep(seconds - 0.5)
+        time.sleep(seconds - 2)
         assert load.ask("churning.claims()") == before
     load.finish_unharmed()
     assert [host["last_fence"] for host in cluster.status()["hosts"]] == [None] * 8

@@ -43,7 +43,7 @@ def test_many_devices_are_one_pool(configure, transport, devices):
         cluster.set_config("device", index, log_size="4MiB")
     worker = cluster.start().connect(0)
     wait_until(lambda: all(worker.incarnations))
-    claims = [worker.claim(512) for _ in range(devices)]
+    claims = [worker.claim(512, wait=True) for _ in range(devices)]
     assert sorted(block for claim in claims for block in claim.blocks) == list(range(devices * 512))
     worker.close()
     settles_at(cluster, 0)

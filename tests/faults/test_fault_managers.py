@@ -102,6 +102,11 @@ def test_a_dead_host_is_fenced_while_every_managers_disk_hangs(configure):
         manager.kill()
 
 
+def await_saved_quota(manager):
+    file = manager.disk / "policy.json"
+    wait_until(lambda: file.exists() and "quota" in file.read_text())
+
+
 def hang_disk(manager):
     """Opening the draft of the policy now blocks, whichever thread does it."""
     for thread in Path(f"/proc/{manager.pid}/task").iterdir():
@@ -112,7 +117,7 @@ def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
     cluster = configure(size="8GiB", managers=3).start()
     hung = cluster.managers[0]
     cluster.tenure("quota", 0, "512MiB", "--timeout", "60s")
-    wait_until((hung.disk / "policy.json").exists)
+    await_saved_quota(hung)
     time.sleep(1.5)
     hang_disk(hung)
     saved = (hung.disk / "policy.json").read_bytes()
@@ -136,9 +141,7 @@ def test_a_manager_whose_disk_hangs_stops_when_told(configure):
     cluster = configure(managers=3).start()
     hung = cluster.managers[0]
     cluster.tenure("quota", 0, "512MiB", "--timeout", "60s")
-    wait_until(
-        lambda: (hung.disk / "policy.json").exists() and "quota" in (hung.disk / "policy.json").read_text()
-    )
+    await_saved_quota(hung)
     hang_disk(hung)
     saved = (hung.disk / "policy.json").read_bytes()
     cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")

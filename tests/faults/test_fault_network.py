@@ -114,13 +114,17 @@ def test_a_release_a_sweep_and_a_clearing_race_through_a_second_reboot(tapped, w
     cluster, tap = tapped(size="32GiB")
     worker = cluster.spawn_worker(0)
     worker.execute("claim = worker.claim(16_384, timeout=60)")
-    traps = [tap.trap("worker", "cas", least=BIG), tap.trap("manager", "sweep"), tap.trap("agent", "sweep")]
+    # A request that is held for a second is sent again, and would free the blocks too soon.
+    kinds = [("worker", "cas", BIG), ("manager", "sweep", 0), ("agent", "sweep", 0)]
+    traps, *_for_repeats = ([tap.trap(role, op, least=least) for role, op, least in kinds] for _ in range(30))
     worker.begin("claim.release()")
     traps[0].wait()
     cluster.reboot(0)
     for trap in traps:
         trap.wait()
     assert cluster.status()["awaiting_sweep"] > 0
+    for trap in tap.traps:
+        trap.skip = -1  # so that it catches nothing more
     cluster.reboot(0)
     if when == "together":
         for trap in traps:

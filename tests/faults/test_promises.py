@@ -6,6 +6,7 @@ import time
 import pytest
 
 import tenure
+from faults import rejections
 from harness import BLOCK, wait_until
 
 POOL = 2048
@@ -25,7 +26,7 @@ def test_1_only_the_owner_reaches_a_block_and_every_other_try_is_logged(cluster)
         owner.store(address + BLOCK - 2, b"over")
 
     assert (claim.read(0, 4), claim.read(BLOCK - 2, 2)) == (b"mine", b"\0\0")
-    rejected = [(r["head"], r["incarnation"], r["op"]) for r in cluster.log("--rejected")]
+    rejected = [(r["head"], r["incarnation"], r["op"]) for r in rejections(cluster)]
     assert rejected == [(1, 1, "store"), (1, 1, "load"), (0, 1, "store")]
 
 
@@ -44,7 +45,13 @@ def test_2_under_pressure_claims_are_refused_and_never_granted_twice(cluster):
 
     with concurrent.futures.ThreadPoolExecutor(12) as pool:
         claims = [claim for grabbed in pool.map(grab, workers * 2) for claim in grabbed]
-    claims += grab(workers[0])
+
+    def has_all():
+        """The last blocks may be refused for a moment after the rivals have stopped."""
+        claims.extend(grab(workers[0]))
+        return sum(len(claim.blocks) for claim in claims) >= POOL
+
+    wait_until(has_all)
 
     assert sorted(block for claim in claims for block in claim.blocks) == list(range(POOL))
     cluster.audit()
@@ -78,7 +85,7 @@ def test_4_a_paused_host_is_fenced_its_blocks_are_reissued_and_its_late_write_fa
     with pytest.raises(tenure.Fenced) as fenced:
         old.write(0, b"old")
     assert fenced.value.cause == "silence"
-    assert [(r["head"], r["op"], r["result"]) for r in daemons.log("--rejected")] == [(0, "store", "fenced")]
+    assert [(r["head"], r["op"], r["result"]) for r in rejections(daemons)] == [(0, "store", "fenced")]
 
     new.release()
     daemons.agents[0].resume()
