@@ -52,7 +52,7 @@ None of the first five was run again, and their checks are unchanged.
 
 | Seed | What failed | Cause |
 |---|---|---|
-| 25 | `refusals-are-prompt`, by 0.14 s | [An open bug](bugs/a-quotas-refusal-waits-for-a-silent-device.md), whose code 0.4.0 has too |
+| 25 | `refusals-are-prompt`, by 0.14 s | [A bug, since mended](bugs/a-quotas-refusal-waits-for-a-silent-device.md), whose code 0.4.0 has too |
 | 63 | `full-means-full`, within 13 ms of another host's release of 128 blocks | A share refused a host that was below an even share. See below |
 | 64 | `last-blocks-granted`, 44 times. The three that it shows had 15 of 65,536 blocks free, and those refusals ended 0.3 s after the rivals had stopped | The same |
 | 21 | `who-names-the-holder`, once | The test's proxy stalled for 1.06 of the call's 1.08 s, and `who` rightly said that the device did not answer. The check does not excuse a stall |
