@@ -17,7 +17,8 @@ include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 if(TENURE_SANITIZE)
   add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1
     $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>) # instrumented code misleads it
-  add_link_options(-fsanitize=${TENURE_SANITIZE})
+  # A sanitized program that can be moved has millions of relocations, which cost each start 80 MB.
+  add_link_options(-fsanitize=${TENURE_SANITIZE} $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
 endif()
 if(TENURE_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
