@@ -460,13 +460,16 @@ class LimitsTest : public ServerTest {
     start();
   }
 
-  // Half of them stop one byte short of a large request, and half never read large replies.
+  // Half of them stop one byte short of a large request, and half never read large replies. They all begin
+  // in press_until(), so that none is dropped while the others still connect.
   void stall(unsigned head, unsigned connections) {
     for (unsigned i = 0; i < connections; ++i) {
       RawClient& client =
           stalled_.emplace_back(server_->endpoint(), credential(worker(head, Purpose::kBulk)));
-      if (i % 2 == 0) client.send(unfinished_store(kFrame));
-      for (unsigned load = 0; i % 2 == 1 && load < 20; ++load) client.send(request({.reply_bytes = kFrame}));
+      net::ByteQueue& output = client.pipe->output();
+      if (i % 2 == 0) output.append(unfinished_store(kFrame));
+      for (unsigned load = 0; i % 2 == 1 && load < 20; ++load)
+        output.append(request({.reply_bytes = kFrame}));
     }
   }
 
@@ -479,9 +482,9 @@ class LimitsTest : public ServerTest {
     });
   }
 
-  bool serves_a_large_store(const Identity& who, size_t most_bytes) {
+  bool serves_a_large_store(const Identity& who, size_t most_bytes, size_t size = kFrame) {
     Channel client = channel(who);
-    const Pending reply = ask(client, Op::kStore, Bytes(kFrame));
+    const Pending reply = ask(client, Op::kStore, Bytes(size));
     return press_until(most_bytes, [&] { return reply->has_value(); }) && (*reply)->ok();
   }
 
@@ -503,7 +506,8 @@ TEST_P(LimitsTest, StalledTransfersThatHoldAllTheMemoryMakeWay) {
   for (unsigned head = 1; head <= 3; ++head) stall(head, 8);
   ASSERT_TRUE(press_until(18 << 20, [&] { return server_->counters().buffer_bytes == 18 << 20; }));
   EXPECT_EQ(status_with(credential(watcher(Role::kManager, 0))), Status::kOk);
-  EXPECT_TRUE(serves_a_large_store(worker(9, Purpose::kBulk), 18 << 20));
+  // It needs a loan, but fits in a ring or a socket. So a delay of this thread cannot make it a stalled one.
+  EXPECT_TRUE(serves_a_large_store(worker(9, Purpose::kBulk), 18 << 20, 128 << 10));
   EXPECT_GT(server_->counters().evictions, 0);
   stalled_.clear();
   EXPECT_TRUE(press_until(18 << 20, [&] { return server_->counters().buffer_bytes == 0; }));
@@ -597,6 +601,8 @@ INSTANTIATE_TEST_SUITE_P(, TcpServerTest, testing::Values(Via::kTcp, Via::kEncry
                          testing::PrintToStringParamName());
 
 TEST_P(TcpServerTest, IsReachedByName) {
+  options_.listen = "127.0.0.1:0";
+  start();
   const std::string address = server_->endpoint().address;
   Channel client(loop_, {"localhost" + address.substr(address.find(':'))}, credential(worker(1)), kPatience);
   EXPECT_TRUE(call(client).ok());

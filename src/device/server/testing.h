@@ -1,6 +1,7 @@
 // What the server's tests share.
 #pragma once
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 
@@ -25,8 +26,11 @@ enum class Via : uint8_t { kTcp, kEncrypted, kRing };
 inline constexpr auto kVias = std::to_array({Via::kTcp, Via::kEncrypted, Via::kRing});
 inline void PrintTo(Via via, std::ostream* out) { *out << std::array{"Tcp", "Encrypted", "Ring"}[raw(via)]; }
 
+// Each process has an address of its own, so that no other test takes the port of a server that restarts.
 inline ServerOptions options_for(Via via, const TempFolder& scratch) {
-  return {.ring_socket = via == Via::kRing ? scratch / "ring.sock" : "",
+  const pid_t pid = getpid();
+  return {.listen = fmt::format("127.{}.{}.{}:0", 1 + (pid >> 16), pid >> 8 & 255, pid & 255),
+          .ring_socket = via == Via::kRing ? scratch / "ring.sock" : "",
           .root_key = random_key(),
           .encrypt_loopback = via == Via::kEncrypted,
           .lanes = {},
