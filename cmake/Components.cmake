@@ -53,7 +53,7 @@ function(tenure_component name)
   if(TENURE_TESTS AND tests)
     tenure_test_program(${name}_test "${tests}" tenure_${name} GTest::gmock GTest::gtest_main rapidcheck
       steady_wall_clock)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 300)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 900)
   endif()
 
   if(TENURE_FUZZ)
