@@ -9,6 +9,7 @@ class Mirror : public Echo {
   DeviceTime execute(device::Lane /*lane*/, const device::Session& session, Op /*op*/, ByteView payload,
                      device::ReplyBuffer& reply, DeviceTime now) override {
     if (session.identity.role == Role::kWorker) served_before_worker = served.load();
+    if (held) outweigh_earlier_turns();
     ++served;
     held.wait(true);
     if (session.identity.role == Role::kManager) std::this_thread::sleep_for(1ms);  // its work

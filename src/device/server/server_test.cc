@@ -33,7 +33,10 @@ class Scripted : public Echo {
       const std::lock_guard lock(mutex);
       roles.push_back(session.identity.role);
     }
-    if (order.block) unblocked.wait(false);
+    if (order.block) {
+      outweigh_earlier_turns();
+      unblocked.wait(false);
+    }
     std::this_thread::sleep_for(1us * order.work_us);
     const ReplyHeader header{.size = static_cast<uint32_t>(order.reply_bytes), .now = now};
     const std::span frame = reply.prepare(sizeof header + header.size);

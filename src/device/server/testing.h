@@ -45,6 +45,17 @@ inline bool eventually(net::Loop& loop, const std::function<bool()>& done, Durat
   return true;
 }
 
+// For a request that must cost more than all its lane's earlier turns, however slow. Sleep is not charged.
+inline void outweigh_earlier_turns() {
+  const auto used = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1s * time.tv_sec + 1ns * time.tv_nsec;
+  };
+  for (const Duration enough = 2 * used() + 5ms; used() < enough;) {
+  }
+}
+
 // A reply that may not have come yet.
 using Pending = std::shared_ptr<std::optional<Reply>>;
 
