@@ -64,11 +64,13 @@ def run(*argv, check=True, timeout=120, env=None, **options):
 
 
 def wait_until(condition, timeout=30, what=None):
-    """Returns the first true value of condition()."""
-    deadline = time.monotonic() + timeout
+    """Returns the first true value of condition(). It fails only by a try that began after the timeout."""
+    began = time.monotonic()
+    deadline = began + timeout
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"not within {timeout} s: {what or condition}"
+        assert began < deadline, f"not within {timeout} s: {what or condition}"
         time.sleep(0.02)
+        began = time.monotonic()
     return value
 
 
