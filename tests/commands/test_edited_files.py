@@ -93,4 +93,5 @@ def test_up_works_for_root_without_capabilities_in_another_users_folder(configur
     powerless = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", TENURE]
     run(*powerless, "up", "--detach", "--dir", cluster.dir)
     run(*powerless, "keys", "rotate", "--dir", cluster.dir)
-    assert cluster.host(0)["state"] == "live"
+    cluster.wait_attached()
+    assert cluster.host(0)["incarnation"] == 1

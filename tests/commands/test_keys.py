@@ -136,7 +136,7 @@ def test_on_separate_machines_it_names_each_step_and_waits_for_it(machines, tmp_
     def asks_for(step, *units):
         def answer():
             done = run(TENURE, "keys", "rotate", "--json", "--dir", admin, check=False)
-            return json.loads(done.stdout) == {"done": False, "step": step, "restart": list(units)}
+            return json.loads(done.stdout or "{}") == {"done": False, "step": step, "restart": list(units)}
 
         wait_until(answer, what=f"step {step} is {units}")
 

@@ -1,5 +1,6 @@
 """Only `down` and Ctrl-C end a cluster's claims."""
 
+import contextlib
 import fcntl
 import os
 import re
@@ -217,15 +218,21 @@ def test_reading_a_backup_leaves_a_moved_folder_its_memory(start_rack):
         assert is_kept(claim)
 
 
+def listed(cluster):
+    """Up's pid, then its daemons'. It runs no command, since that would tell `up` where the folder is."""
+    return [int(line.split()[2]) for line in (cluster.runtime / "pids").read_text().splitlines()[1:]]
+
+
 def kill_and_await_the_next(cluster, pid):
-    """It runs no command, since that would tell `up` where the folder is."""
-
-    def listed():
-        return {int(line.split()[2]) for line in (cluster.runtime / "pids").read_text().splitlines()[1:]}
-
-    before = listed()
+    before = set(listed(cluster))
     os.kill(pid, signal.SIGKILL)
-    return wait_until(lambda: listed() - before).pop()
+    return wait_until(lambda: set(listed(cluster)) - before).pop()
+
+
+def files_opened_by(pid):
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            yield os.readlink(descriptor)
 
 
 @pytest.mark.parametrize("moved_before", [False, True])
@@ -455,7 +462,8 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
         assert is_kept(kept_claim(other.connect(1, timeout=60)))
     else:
         assert not {"logs", "device-0", "manager-0"} & {file.name for file in path.iterdir()}
-        opened = [os.path.realpath(file) for file in Path(f"/proc/{pids(cluster)[0]}/fd").iterdir()]
+        opened = list(files_opened_by(listed(cluster)[1]))
+        assert str(cluster.devices[0].memory) in opened
         assert not [file for file in opened if file.startswith(f"{path}/")]
     assert str(other.runtime) in (path / ".runtime").read_text()
     assert all(map(is_kept, claims))

@@ -70,7 +70,7 @@ def test_a_device_that_is_put_back_with_its_disk_becomes_a_new_one(configure, di
     assert fenced.value.cause == "device-lost"
     cluster.wait_attached()
     wait_until(lambda: cluster.status()["free"] == 8)
-    assert "put back to an older state" in device.said()
+    wait_until(lambda: "put back to an older state" in device.said())
 
 
 def test_an_older_run_folder_does_not_lock_its_own_host_out(configure, tmp_path):
@@ -167,7 +167,12 @@ def test_a_device_that_is_put_back_at_another_address_becomes_a_new_one(configur
     device = cluster.start().devices[0]
     with paused(device):
         older = Snapshot(device)
-    time.sleep(1)  # for later milestones
+
+    def beats():
+        return sum((each["role"], each["op"]) == ("agent", "store") for each in cluster.log("--device", 0))
+
+    enough = beats() + 8
+    wait_until(lambda: beats() >= enough)  # for later milestones
     first, second = (each["address"] for each in cluster.config["device"])
     with dead(*cluster.devices):
         older.put_back()

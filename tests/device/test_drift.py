@@ -10,6 +10,7 @@ import pytest
 import tenure
 from clocks import with_clock_ahead
 from harness import TENURE, Daemon, copy_live, run, wait_until
+from machines import edit_config
 from monitoring import has_problems
 from wiretap import Link
 
@@ -126,9 +127,8 @@ def test_new_memory_does_not_wait_for_a_manager_that_was_taken_out(configure):
     cluster.devices[0].kill()
     cluster.devices[0].wipe_memory()
     cluster.devices[0].start()
-    file = cluster.dir / "cluster.toml"
-    before, _, after = file.read_text().rpartition("[[manager]]\n")
-    file.write_text(before + after.partition("\n")[2])
+    before, _, after = (cluster.dir / "cluster.toml").read_text().rpartition("[[manager]]\n")
+    edit_config(cluster, lambda _: before + after.partition("\n")[2])  # whole, for the device that starts
     cluster.wait_attached()
 
 
@@ -231,15 +231,16 @@ def test_a_devices_clock_carries_on_in_a_container_with_another_monotonic_clock(
 
 def test_a_path_that_loses_large_packets_is_named(tapped, monkeypatch):
     cluster, _ = tapped()
-    forward = Link._forward
-    monkeypatch.setattr(
-        Link,
-        "_forward",
-        lambda link, frame: (
-            None if (link.role, link.head) == ("agent", 1) and len(frame) > 1400 else forward(link, frame)
-        ),
-    )
+    forward, stuck = Link._forward, set()
+
+    def forward_until_a_large_one(link, frame):
+        if (link.role, link.head) == ("agent", 1) and len(frame) > 1400:
+            stuck.add(link)  # TCP delivers nothing past a packet that never arrives
+        if link not in stuck:
+            forward(link, frame)
+
+    monkeypatch.setattr(Link, "_forward", forward_until_a_large_one)
     has_problems(cluster, ("not-ready", "Host host-1"))
-    assert "MTU" in cluster.tenure("health", check=False).stdout
+    wait_until(lambda: "MTU" in cluster.tenure("health", check=False).stdout)
     monkeypatch.undo()
     has_problems(cluster)

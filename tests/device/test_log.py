@@ -238,7 +238,8 @@ def test_an_audit_from_another_machine_follows_across_a_restart(pool, tmp_path):
         try:
             assert b"Following" in follower.stderr.readline()
             device = wait_ready(address(pool, "device"))
-            connections = re.compile(r'tenure_device_connections{purpose="service".*} 3')  # with its own
+            # Its own, the manager's and the audit's. Both agents open one after 5 s.
+            connections = re.compile(r'tenure_device_connections{purpose="service".*} [35]')
             wait_until(lambda: connections.search(get(device, "/metrics")[1]))
             pool.devices[0].restart()
             churn(pool.connect(), 200)

@@ -59,7 +59,7 @@ def test_a_full_pool_is_shared_with_a_newcomer(configure):
 def seconds_between_beats(cluster, head, device):
     log = cluster.log("--head", head, "--device", device)
     times = [datetime.fromisoformat(each["time"]) for each in log if each["op"] == "store"][-2:]
-    return (times[-1] - times[0]).total_seconds()
+    return (times[-1] - times[0]).total_seconds() if times else 0
 
 
 def test_a_host_is_watched_on_a_device_where_its_agent_rested(configure):
@@ -96,7 +96,7 @@ def test_a_pool_outgrows_the_previous_release_only_once_none_of_its_programs_run
 
     sixteen = (cluster.dir / "cluster.toml").read_text()
     old.kill()
-    wait_until(lambda: cluster.host(1)["blocks"] == 0)
+    wait_until(lambda: cluster.host(1)["workers"] == [])
     cluster.tenure("device", "add", "--size=1GiB")
     assert cluster.status()["total"] == 17 * BLOCKS
     assert is_kept(kept)

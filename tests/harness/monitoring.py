@@ -71,7 +71,7 @@ def leak(cluster, claim, blocks):
             assert memory[table + 8 * block : table + 8 * block + 8] == bytes(8)
             memory[table + 8 * block : table + 8 * block + 8] = word
     device.start()
-    wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+    cluster.wait_attached()
 
 
 def beside(claim, *distances):

@@ -109,6 +109,9 @@ def test_the_page_shows_an_outage_and_fits_a_phone(configure, browser):
     claim = cluster.connect(0, name="llama").claim(blocks=512)
     shows(browser, "#daemons", "Device 0serving", "3 GiB of 4 GiB free", "Manager 1running")
     assert text(browser, "#problems") == ""
+    with pytest.raises(tenure.NotOwner):
+        cluster.connect(1).load(claim.blocks[0] * BLOCK, 1)
+    shows(browser, "#events", "rejected")  # so the manager's polls, which lag, have seen the claim too
 
     cluster.devices[0].kill()
     cluster.devices[0].wipe_memory()

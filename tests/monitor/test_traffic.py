@@ -61,8 +61,10 @@ def test_lookups_sets_and_evictions_are_counted_by_namespace(configure):
         assert holder.set("key", b"value")
         assert holder.get("key") == b"value"
         assert asker.get_many(["key", "other", "key"]) == [b"value", None, b"value"]
-        assert all(small.set(str(n), bytes(BLOCK // 2)) for n in range(5))
         assert not small.set("large", bytes(2 * BLOCK))
+        # The agent learns a namespace's name from its user's first report.
+        expect(agents[0], 1, "cache_sets", cache_namespace="small")
+        assert all(small.set(str(n), bytes(BLOCK // 2)) for n in range(5))
         expect(agents[0], 1, "cache_lookups", cache_namespace="chat", result="local_hit")
         expect(agents[1], 2, "cache_lookups", cache_namespace="chat", result="remote_hit")
         expect(agents[1], 1, "cache_lookups", cache_namespace="chat", result="miss")

@@ -96,6 +96,7 @@ def test_a_ban_keeps_a_host_off_until_it_is_lifted(daemons):
     assert not claim.release()
     with pytest.raises(tenure.Error, match="ban"):
         worker.claim(blocks=1, timeout=1)
+    wait_until(lambda: "banned; let it back" in daemons.agents[0].said())
     daemons.reboot(0)
     wait_until(lambda: daemons.agents[0].said().count("banned; let it back") == 2)
     wait_for_host(daemons, 0, state="banned", incarnation=1, awaiting_sweep=0)
@@ -165,7 +166,7 @@ def test_a_wiped_device_waits_for_every_manager_and_keeps_the_bans(configure):
         manager.kill()
     wipe(cluster.devices[0])
     behind.start()
-    wait_until(lambda: "waits for the policy" in cluster.agents[0].said().rpartition("is over")[2])
+    wait_until(lambda: "waits for the policy" in cluster.agents[0].said().partition("is over")[2])
     time.sleep(0.5)
     assert device_states(cluster) == ["new"]
     for manager in informed:

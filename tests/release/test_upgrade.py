@@ -271,6 +271,7 @@ def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, m
         for daemon in getattr(cluster, kind):
             start_upgraded(daemon)
         wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+        wait_until(lambda: cluster.status()["unreachable"] == [])
         assert [host["state"] for host in cluster.status()["hosts"][1:]] == ["banned"] * 2
     assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
 
