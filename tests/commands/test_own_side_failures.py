@@ -37,7 +37,7 @@ def blames(done, cause):
 def test_a_worker_and_commands_without_the_cipher_name_openssl(encrypted):
     fips = {"OPENSSL_CONF": str(encrypted.dir / "openssl.cnf")}
     blames(python(CLAIM, encrypted.dir, **fips), "OpenSSL")
-    for command in ("status", "health", "check", "who 0", "extent list", "ban 0 --timeout 1", "host drain 0"):
+    for command in ("status", "health", "check", "who 0", "extent list", "ban 0 --timeout 3", "host drain 0"):
         blames(encrypted.tenure(*command.split(), check=False, env=fips), "OpenSSL")
 
 

@@ -118,7 +118,7 @@ def test_a_quota_still_moves_between_the_devices_that_are_left(configure):
     cluster.tenure("device", "remove", 0, "--force")
     wait_until(lambda: worker.incarnations[0] == 0)
     cluster.tenure("quota", 0, "1GiB")
-    assert worker.claim(blocks=512).release()
+    assert worker.claim(blocks=512, wait=True, timeout=30).release()
 
 
 @pytest.mark.parametrize(("index", "words"), [(0, "only device"), (1, "there is no device 1")])

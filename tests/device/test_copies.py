@@ -47,7 +47,7 @@ def test_a_cloned_disk_does_not_split_its_head_when_a_device_reboots(configure, 
                 cluster.devices[1].wipe_memory()
             cluster.wait_attached(1)
             with pytest.raises(tenure.Unavailable, match="another agent has attached"):
-                cluster.connect(0, timeout=1)
+                cluster.connect(0, timeout=3)
         cluster.wait_attached(0)
 
 

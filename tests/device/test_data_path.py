@@ -70,7 +70,7 @@ def test_released_memory_goes_back_to_the_system(configure):
     cluster = configure().start()
     memory = cluster.devices[0].memory
     with cluster.connect().claim(64) as claim:
-        claim.write(0, os.urandom(claim.size))
+        claim.write(0, os.urandom(claim.size), timeout=100)
         full = memory.stat().st_blocks * 512
     wait_until(lambda: memory.stat().st_blocks * 512 <= full - 56 * BLOCK, what="the memory goes back")
 

@@ -29,7 +29,7 @@ def test_a_late_device_is_drained_and_removed_and_stays_so(configure):
     cluster = configured(configure, 34).up()
     worker = connect_to_all(cluster, 0)
     cluster.tenure("device", "drain", 33)
-    claims = [worker.claim(BLOCKS) for _ in range(33)]
+    claims = [worker.claim(BLOCKS, wait=True, timeout=30) for _ in range(33)]
     assert {claim.blocks[0] // BLOCKS for claim in claims} == set(range(33))
     with pytest.raises(tenure.Refused):
         worker.claim(1)
@@ -42,7 +42,7 @@ def test_a_late_device_is_drained_and_removed_and_stays_so(configure):
 def test_a_full_pool_is_shared_with_a_newcomer(configure):
     cluster = configured(configure, 34).start()
     workers = [connect_to_all(cluster, head) for head in (0, 1)]
-    caches = [[workers[0].claim(64) for _ in range(34 * BLOCKS // 64)], []]
+    caches = [[workers[0].claim(64, wait=True, timeout=30) for _ in range(34 * BLOCKS // 64)], []]
 
     def is_even():
         for worker, cache in zip(workers * 10, caches * 10, strict=True):

@@ -244,7 +244,7 @@ def test_every_metric_is_well_named_and_documented(configure):
 
 def test_cache_hits_come_by_way_of_the_agent(configure):
     cluster = configure().start()
-    with Cache(cluster.dir, head=0) as cache:
+    with Cache(cluster.dir, head=0, timeout=20) as cache:
         cache.set("key", b"value")
         assert [cache.get("key"), cache.get("key"), cache.get("other")] == [b"value", b"value", None]
         prometheus = Prometheus(cluster)

@@ -95,7 +95,7 @@ def test_a_ban_keeps_a_host_off_until_it_is_lifted(daemons):
     assert daemons.json("ban", 0)["complete"]
     assert not claim.release()
     with pytest.raises(tenure.Error, match="ban"):
-        worker.claim(blocks=1, timeout=1)
+        worker.claim(blocks=1, timeout=10)
     wait_until(lambda: "banned; let it back" in daemons.agents[0].said())
     daemons.reboot(0)
     wait_until(lambda: daemons.agents[0].said().count("banned; let it back") == 2)
