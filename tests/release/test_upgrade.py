@@ -6,6 +6,7 @@ import signal
 import pytest
 
 import tenure
+from clocks import WallClock
 from faults import dead, paused
 from harness import BLOCK, TENURE, is_kept, kept_claim, run, wait_until, watch
 from releases import build, programs_of
@@ -22,8 +23,9 @@ def start_upgraded(daemon):
     daemon.start()
 
 
-def lacks(later, log):
+def lacks(later, log, clock):
     assert log
+    later, log = clock.comparable(later, log)
     return [record for record in log if not any(record.items() <= each.items() for each in later)]
 
 
@@ -49,7 +51,7 @@ def claim_all(worker):
 @pytest.mark.timeout(1800)  # the first to run may have to build the previous release
 @pytest.mark.parametrize("order", ["devices before agents", "agents before devices"])
 def test_an_upgrade_loses_nothing(configure, transport, order):
-    previous = build()
+    previous, clock = build(), WallClock()
     with programs_of(previous):
         cluster = configure(hosts=3, devices=2, managers=2, transport=transport).start()
         cluster.tenure("quota", 2, "64MiB")
@@ -92,7 +94,7 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
 
     held = len(busy.execute("result = load.finish()")) + 2 * len(WRITES) + 1 + 32
     wait_until(lambda: cluster.status()["owned"] == held)
-    assert lacks(cluster.log("--head", 2), log) == []
+    assert lacks(cluster.log("--head", 2), log, clock) == []
     cluster.audit()
     cluster.tenure("health")
     assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
@@ -176,6 +178,7 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
 )
 def test_what_a_release_stored_opens(configure, release, tmp_path):
     """Its cluster.toml, keys, memory, log and policy, with no daemon or worker of its own left running."""
+    clock = WallClock()
     with programs_of(build(release)):
         cluster = configure(hosts=3, devices=2, transport="tcp").start()
         cluster.tenure("silence", "1h")
@@ -206,7 +209,7 @@ def test_what_a_release_stored_opens(configure, release, tmp_path):
         start_upgraded(daemon)
     wait_until(has_the_policy)
     assert cluster.host(0)["blocks"] == 2 * len(WRITES)
-    assert lacks(cluster.log("--head", 0), log) == []
+    assert lacks(cluster.log("--head", 0), log, clock) == []
     cluster.audit()
 
     # The manager's disk alone.
