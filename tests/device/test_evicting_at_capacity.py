@@ -46,6 +46,7 @@ def test_a_cache_goes_on_storing_while_a_device_is_away(configure):
     cache = Writing(cluster.connect(0).claim)
     assert all(cache.store() for _ in range(400))
     cluster.devices[0].kill()
+    cache.spares_late = False
     for _ in range(300):
         cache.store()
     assert all(cache.store() for _ in range(500))

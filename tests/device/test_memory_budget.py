@@ -39,18 +39,35 @@ def claim_all(worker, most):
 
 
 class Writing(Evicting):
-    """A claim may be refused, but no write may fail."""
+    """A claim may be refused, but no write may fail.
+
+    As the manual advises, it passes over victims on a late device, which one is after 4 ms. A refusal
+    that this may have caused is no answer, so it goes on until it has one.
+    """
 
     def __init__(self, get, pause=0.002):
         super().__init__(None)
         self.get, self.pause = get, pause
+        self.spares_late, self.spared = True, False
+
+    def oldest(self):
+        for place, claim in enumerate(self):
+            if not (self.spares_late and claim.late):
+                del self[place]
+                return claim
+            self.spared = True
+        return None
 
     def store(self, size=BLOCK):
-        time.sleep(self.pause)
-        try:
-            self.append(self.get(1, evict=self.oldest))
-        except tenure.Refused:
-            return False
+        while True:
+            time.sleep(self.pause)
+            self.spared = False
+            try:
+                self.append(self.get(1, evict=self.oldest))
+                break
+            except tenure.Refused:
+                if not self.spared:
+                    return False
         self[-1].write(0, bytes(size))
         return True
 
