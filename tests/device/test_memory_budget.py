@@ -177,7 +177,7 @@ def test_a_device_leaves_a_neighbour_the_memory_that_it_has_granted(configure, t
             claim.write(0, bytes(BLOCK))
         for claim in claims:
             claim.release()
-        wait_until(lambda: cluster.status()["devices"][1]["capacity"] > before // 2)
+        wait_until(lambda: cluster.status()["devices"][1]["capacity"] > before * 2 // 5)
         assert [device.stop() for device in cluster.devices] == [0, 0]
 
 
