@@ -8,6 +8,8 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -576,13 +578,37 @@ def test_down_frees_nothing_under_an_up_that_is_starting(configure):
     assert (was_freed, down.wait(timeout=60), memory.exists()) == (False, 0, False)
 
 
+@contextlib.contextmanager
+def next_manager_outwaits_the_last_agent(cluster):
+    """Its policy comes through a pipe, once that agent has ended."""
+    file = cluster.managers[0].disk / "policy.json"
+    os.kill(old := listed(cluster)[2], signal.SIGKILL)
+    wait_until(lambda: not is_running(old))
+    kept = file.rename(cluster.dir / "kept")
+    os.mkfifo(file)
+
+    def feed():
+        with contextlib.suppress(BrokenPipeError), file.open("w") as pipe:
+            wait_until(lambda: not is_running(listed(cluster)[-1]))
+            pipe.write(kept.replace(file).read_text())
+            time.sleep(0.2)  # in which `up` sees that too
+
+    feeder = threading.Thread(target=feed, daemon=True)
+    feeder.start()
+    yield
+    feeder.join(30)
+
+
 def test_workers_are_served_after_a_takeover_that_fails(configure):
     cluster = configure().up()
     claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
     good, taken = file.read_text(), cluster.runtime / "taken.sock"
     end_supervisor(cluster)
     cluster.set_config("host", 1, socket=str(taken))
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as other:
+    with (
+        next_manager_outwaits_the_last_agent(cluster),
+        socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as other,
+    ):
         other.bind(str(taken))
         other.listen(100)
         assert "agent 1 could not start" in cluster.tenure("up", "--detach", check=False).stderr

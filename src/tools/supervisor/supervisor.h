@@ -27,6 +27,7 @@ class Supervisor {
   void tend(Instant now);
 
   const cluster::Config& config() const { return config_; }
+  bool took_over() const { return took_over_; }
 
  private:
   struct Supervised {
