@@ -15,7 +15,7 @@ Running 197 of them with commands that started a second late found nothing.
 | Test | Cause | Fix | |
 |---|---|---|---|
 | Any | A pool counted as started before its agents knew it, while one device awaited the managers, or, in a rack, before all devices answered | The harness waits | Read |
-| Any with several devices | A worker joins 200 ms after its first device | The harness waits for the rest | Read |
+| Any with several devices | A worker joins soon after its first device answers | The harness waits for the rest | Read |
 | Any that awaits a process's end | A zombie's other threads still held its locks | It counts as running | Read |
 | Any that changes the policy | Several syncs in turn, within 5 s | 60 s, if it must succeed | Read |
 | Caches at capacity, on several devices | A call ends at most four victims on a late device, and 4 ms make one late | They pass over such victims | Seen |

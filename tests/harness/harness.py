@@ -324,7 +324,7 @@ class Cluster:
         return self._with_every_device(self.workers[-1])
 
     def _with_every_device(self, worker):
-        """Joining waits only 200 ms for the last ones. This waits longer, unless one may be kept away."""
+        """Joining waits only briefly for the last ones. This waits longer, unless one may be kept away."""
         if not all(getattr(worker, "incarnations", [])) and not self._may_keep_a_device_away():
             watch(lambda: all(worker.incarnations) or worker.head not in self._attached(), 5)
         return worker
