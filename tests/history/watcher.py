@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tape import STALL, TICK, Tape, now, waits_for_a_core
 
-HELD = b"RDt"  # wants a core, waits for a page or a lock in the kernel, or is stopped by a tracer
+HELD = "RDt"  # wants a core, waits for a page or a lock in the kernel, or is stopped by a tracer
 LOOKS_PER_LISTING = 3
 BLIND = 0.06  # a look that is this late may have missed a stall that matters, and so counts as one
 
@@ -39,27 +39,27 @@ class Thread:
     def __init__(self, tape, folder):
         self.tape = tape
         self.folder = Path(folder)
-        words = (self.folder / "cmdline").read_text().split("\0")
         self.stat = os.open(self.folder / "stat", os.O_RDONLY)
-        self.of = json.loads(words[-2])["name"] if words[1:] and words[-3:][0].endswith("roles.py") else None
-        self.ran = self.name = None
-        self.since = self.until = 0
+        self.ran = self.since = self.stalled = None
+
+    def actor(self):
+        """Its process's name, if that is recorded. One that is still starting does not show it yet."""
+        *words, last = (self.folder / "cmdline").read_bytes().rstrip(b"\0").split(b"\0")
+        return json.loads(last)["name"] if words and words[-1].endswith(b"roles.py") else None
 
     def look(self, moment):
-        ran = name = None
-        try:
-            stat = os.pread(self.stat, 64, 0)
-            name = stat[: stat.rindex(b")") + 3]
-            if name[-1] in HELD:
+        ran = None
+        with contextlib.suppress(OSError):  # it has ended
+            stat = os.pread(self.stat, 64, 0).decode(errors="replace")
+            name_and_state = stat[: stat.rindex(")") + 3]
+            if name_and_state[-1] in HELD:
                 ran = (self.folder / "schedstat").read_bytes().split()[0]
-        except OSError:  # it has ended
-            pass
+                if ran == self.ran and moment - self.since > STALL:
+                    self.stalled = self.stalled or {"of": self.actor(), "thread": name_and_state}
         if ran != self.ran:
-            if self.until - self.since > STALL:
-                self.tape.write(stall=[self.since, moment], of=self.of, thread=self.name.decode())
-            self.ran, self.since = ran, moment
-        if ran:
-            self.until, self.name = moment, name
+            if self.stalled:
+                self.tape.write(stall=[self.since, moment], **self.stalled)
+            self.ran, self.since, self.stalled = ran, moment, None
 
 
 def thread_folders(pid):
