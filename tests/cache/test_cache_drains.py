@@ -4,13 +4,13 @@ import contextlib
 import itertools
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from faults import dead, paused
 from harness import BLOCK, pause, wait_until, watch
-from keepers import index_of, restart_keeper
+from keepers import index_of, keeper_paused, restart_keeper
 from sharing import start_members
 from values import KIB, MIB, value_of
 
@@ -44,6 +44,18 @@ def test_a_drained_devices_values_move_and_the_next_keeper_takes_them(configure,
     restart_keeper(cluster, private)
     assert has_all(private, values)
     cluster.audit()
+
+
+def test_an_empty_value_hits_though_its_keeper_hears_of_a_removal_late(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cache = open_cache(cluster, shared=True, timeout=600)
+    cluster.tenure("device", "drain", 1)
+    assert cache.set("key", b"")
+    with ThreadPoolExecutor(1) as pool, keeper_paused(cache):
+        cluster.tenure("device", "remove", 1)
+        missed = pool.submit(watch, lambda: cache.get("key") is None, 1)
+        wait([missed], 1)
+    assert not missed.result()
 
 
 def test_sets_and_deletes_during_drains_stand(configure, open_cache):

@@ -233,6 +233,14 @@ uint64_t Lines::digest_of_eras() const {
   return digest;
 }
 
+bool Lines::await_same_eras(const std::atomic<uint64_t>& digest) {
+  for (; digest != digest_of_eras(); follow_grant()) {
+    if (interrupted_ || looked_at_ >= began_ + waits_.patience) return false;
+    turn(loop_.now() + kGrantLasts);
+  }
+  return true;
+}
+
 std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) const {
   for (const size_t device : members(in_pool_)) {
     const uint64_t block = run.permit.block - grant_.devices[device].first_block;

@@ -60,6 +60,8 @@ class Lines {
   uint64_t pool_bytes() const;
   std::vector<uint64_t> eras() const;  // of its credentials
   uint64_t digest_of_eras() const;
+  // Follows the agent until the two are equal. False once the call has lasted for the patience.
+  bool await_same_eras(const std::atomic<uint64_t>& digest);
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.

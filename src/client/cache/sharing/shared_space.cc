@@ -45,10 +45,14 @@ struct SharedSpace::Batch {
 
   std::span<const KeyHash> sort_out(Keys keys, Hinted hinted, Duration patience) {
     // No device guards an empty value, and a keeper that lags may have missed a fence, and erasures after it.
-    const bool keeper_lags = view.index && view.index->header().eras_seen != lines.digest_of_eras();
+    bool keeper_lags = view.index && view.index->header().eras_seen != lines.digest_of_eras();
     for (size_t at = first; at < first + count; ++at) {
       const HashedKey name = names.shared(keys[at]);
       auto found = hinted != Hinted::kAll && view.index ? view.index->find(name, patience) : std::nullopt;
+      if (found && found->size == 0 && keeper_lags && lines.await_same_eras(view.index->header().eras_seen)) {
+        keeper_lags = false;
+        found = view.index->find(name, patience);  // it may have dropped the value
+      }
       if (found && (found->size > 0 || !keeper_lags)) {
         here.emplace_back(at, std::move(*found));
       } else {
