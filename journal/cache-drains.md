@@ -15,7 +15,8 @@ A keeper answered every request for blocks by forgetting the values in them. Val
 | **Copy a block, and keep its first number for the checksums** | One word changes, and no entry. A library of 0.4.0 takes that word for damage, so its host's cache starts empty |
 
 A block is frozen while it is copied, and at most a 128th of them are, since a full cache evicts in vain from frozen blocks. The hottest move first. After 2 s with no room the coldest go, 1, 4, 16 and so on:
-at a quota, a few make room for all the rest.
+at a quota, a few make room for all the rest. After the first five it waits 2 s again: a manager that was paused for 1.2 s just then cost 21 values of 64.
+Waiting after the first would save four more, but the rest then move one at a time, which took 20 s.
 
 ## A host
 

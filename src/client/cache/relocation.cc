@@ -15,6 +15,7 @@ constexpr Duration kWritersFinishWithin = 5s;
 constexpr Duration kCopyTimeout = 5s;
 // In which a quota's parts move between devices, or other hosts make room.
 constexpr Duration kRoomComesWithin = 2s;
+constexpr size_t kEvictionsGrowBy = 4;
 constexpr Duration kTryAgainAfter = 100ms;
 // Or a device that is gone for good would keep a drain from ending.
 constexpr Duration kLongestOutage = 30s;
@@ -104,7 +105,7 @@ void Relocation::finish(Moves moves) {
   try_again_at_ = now + kTryAgainAfter;
   drop_undrained();
   // A claim is also refused while the device that has the room is silent.
-  const Instant due = std::max(moved_at_, outage_at_) + kRoomComesWithin;
+  const Instant due = std::max({moved_at_, outage_at_, made_way_at_}) + kRoomComesWithin;
   const auto devices = library::GrantReader::survey(worker_, std::min(due, now));
   if (!devices.all_up) outage_at_ = now;
   const bool lacks_room = now > due && devices.all_up && devices.all_read;
@@ -118,13 +119,14 @@ void Relocation::drop_undrained() {
   }
 }
 
-// A few at first, since under a quota that makes the room for all the rest to move.
+// A few at first, since under a quota that makes the room for all the rest, once a manager has moved it.
 void Relocation::evict_coldest() {
   std::set<BlockId> ids;
   for (; ids.size() < next_eviction_ && !waiting_.empty(); waiting_.pop_front()) {
     if (still_holds(waiting_.front())) ids.insert(waiting_.front().id);
   }
-  next_eviction_ = waiting_.empty() ? 1 : 4 * next_eviction_;
+  if (next_eviction_ == kEvictionsGrowBy) made_way_at_ = Instant::clock::now();
+  next_eviction_ = waiting_.empty() ? 1 : kEvictionsGrowBy * next_eviction_;
   spdlog::info("giving back {} blocks, for which the other devices have no room", ids.size());
   store_.evict_blocks(std::vector(ids.begin(), ids.end()));
 }

@@ -46,6 +46,7 @@ class Relocation {
   Instant added_at_{};
   Instant moved_at_{};
   Instant outage_at_{};
+  Instant made_way_at_{};
   Instant try_again_at_{};
   size_t next_eviction_ = 1;  // blocks
 };
