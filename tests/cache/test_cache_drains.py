@@ -4,14 +4,15 @@ import contextlib
 import itertools
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from faults import dead, paused
-from harness import BLOCK, pause, wait_until, watch
+from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
 from keepers import index_of, keeper_paused, restart_keeper
-from sharing import start_members
+from sharing import WAITS_FOR_HOLDERS, start_members
 from values import KIB, MIB, value_of
 
 SIZES = [0, 100, 70 * KIB, 643 * KIB, 3 * MIB]
@@ -36,7 +37,7 @@ def test_a_drained_devices_values_move_and_the_next_keeper_takes_them(configure,
     cluster.tenure("device", "undrain", 0)
     cluster.tenure("device", "drain", 1)
     asker = open_cache(cluster, 1, shared=True)
-    assert has_all(asker, values)
+    assert has_all(open_cache(cluster, 1, shared=True, timeout=WAITS_FOR_HOLDERS), values)
     cluster.tenure("device", "remove", 1)
     assert has_all(private, values) and has_all(shared, values)
     wait_until(lambda: has_all(asker, values))  # test_open_sharing.py has the moment in which hints move
@@ -144,7 +145,12 @@ def test_with_little_room_elsewhere_the_last_used_values_stay(configure, open_ca
     cluster.tenure("device", "undrain", 1)
     with cluster.connect(1).claim(5, wait=True, timeout=30):
         assert all(cache.touch_many([*"beg"]))
-        assert "of 16 MiB still to go" in cluster.tenure("device", "drain", 0).stderr
+        argv = [TENURE, "device", "drain", "0", "--dir", cluster.dir]
+        with keeper_paused(cache):  # so that the command sees them all
+            drain = subprocess.Popen(argv, stderr=subprocess.PIPE, text=True, env=native_env())
+            told = any("of 16 MiB still to go" in line for line in drain.stderr)
+        drain.communicate()
+        assert told and drain.returncode == 0
     assert [key for key in keys if cache.get(key) == value_of(key, BLOCK)] == [*"beg"]
 
 
@@ -159,7 +165,8 @@ def test_a_host_at_its_quota_loses_little(configure, open_cache):
 
 def test_a_drained_host_passes_its_shared_values_on(configure, open_cache, transport):
     cluster = start_members(configure, hosts=4, devices=2, transport=transport)
-    caches = [open_cache(cluster, head, shared=True) for head in range(4)]
+    caches = [open_cache(cluster, head, shared=True) for head in range(3)]
+    caches.append(open_cache(cluster, 3, shared=True, timeout=WAITS_FOR_HOLDERS))
     cluster.tenure("host", "drain", 3)
     private = open_cache(cluster)
     assert private.set("private", b"value") and caches[0].set("cleared", b"value") and caches[1].clear()

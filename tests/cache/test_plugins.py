@@ -861,8 +861,11 @@ def test_vllm_counts_each_chunk_of_a_prompt_once_though_it_asks_only_for_the_fir
 
 class TestBetweenHosts:
     @pytest.fixture
-    def one_cluster(self, configure):
-        return start_members(configure, hosts=2, devices=2, transport="tcp")
+    def one_cluster(self, configure, open_cache):
+        cluster = start_members(configure, hosts=2, devices=2, transport="tcp")
+        for head in range(2):
+            open_cache(cluster, head)  # so that the plug-ins have every device
+        return cluster
 
     def test_lmcache(self, one_cluster):
         options = {"namespace": "rev-1", "directory": one_cluster.dir, "timeout": 20, "shared": "true"}

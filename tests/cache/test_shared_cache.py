@@ -9,7 +9,7 @@ import pytest
 import tenure
 from harness import TENURE, run, wait_until
 from keepers import restart_keeper
-from sharing import spawn_member, start_members
+from sharing import WAITS_FOR_HOLDERS, spawn_member, start_members
 from values import KIB, MIB, REAL_SIZES, forks, value_of
 
 
@@ -20,7 +20,7 @@ def members(configure, transport):
 
 @pytest.fixture
 def caches(members, open_cache):
-    return [open_cache(members, head, shared=True) for head in range(3)]
+    return [open_cache(members, head, shared=True, timeout=WAITS_FOR_HOLDERS) for head in range(3)]
 
 
 def test_values_of_any_size_hit_on_every_member_and_are_not_copied(members, caches):
@@ -132,7 +132,7 @@ def test_more_threads_than_a_process_has_boxes_all_hit(caches):
 @forks
 def test_a_forked_child_and_its_parent_both_hit(members, caches):
     assert caches[0].set("key", b"value")
-    assert spawn_member(members, 1).execute("""
+    assert spawn_member(members, 1, WAITS_FOR_HOLDERS).execute("""
 assert cache.get("key") == b"value"
 if (child := os.fork()) == 0:
     os._exit(cache.get("key") != b"value")

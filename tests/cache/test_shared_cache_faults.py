@@ -10,7 +10,7 @@ import pytest
 from faults import dead, paused
 from harness import wait_until, watch
 from keepers import keeper_paused, restart_keeper, stop_keeper
-from sharing import HeldGet, spawn_member, start_members
+from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members
 from snapshots import lost_past
 from values import KIB, MIB, value_of
 
@@ -40,7 +40,7 @@ def asker(members, open_cache):
 @pytest.fixture
 def held(members, holder, asker, tmp_path):
     assert holder.set("key", value_of(1, SIZE))
-    return HeldGet(spawn_member(members, 1), tmp_path / "buffer", "key", SIZE)
+    return HeldGet(spawn_member(members, 1, WAITS_FOR_HOLDERS), tmp_path / "buffer", "key", SIZE)
 
 
 @contextlib.contextmanager

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import TROUBLE, Cluster, attached_heads, is_running, run, wait_until
+from keepers import await_every_device
 from racks import Rack
 from wiretap import Wiretap
 
@@ -113,10 +114,17 @@ def open_cache(configure):
 
     caches = []
     folders = set()
+    hosts = set()
 
     def open_one(cluster, head=0, timeout=PATIENT, **options):
         folders.add(cluster.runtime)
-        caches.append(Cache(cluster.dir, head, timeout=timeout, **options))
+        with contextlib.ExitStack() as stack:
+            # Before it shares, since only the devices that a keeper has by then keep its empty values.
+            if len(cluster.devices) > 1 and (cluster, head) not in hosts:
+                hosts.add((cluster, head))
+                stack.enter_context(Cache(cluster.dir, head, timeout=PATIENT))
+                await_every_device(cluster, head)
+            caches.append(Cache(cluster.dir, head, timeout=timeout, **options))
         return caches[-1]
 
     yield open_one
