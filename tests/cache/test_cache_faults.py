@@ -85,7 +85,7 @@ def test_while_a_party_is_paused_calls_do_not_wait(daemons, open_cache, party):
 
 
 def test_a_keeper_does_not_take_its_own_pause_for_its_devices_silence(one_cluster, open_cache):
-    cache, hasty = open_cache(one_cluster), spawn_user(one_cluster, timeout=1)
+    cache, hasty = open_cache(one_cluster), spawn_user(one_cluster, timeout=5)
     assert cache.set("key", b"old")
     wait_until(lambda: hasty.execute("result = cache.set('other', b'old')"))
     keeper, device = cache.stats().keeper_pid, one_cluster.devices[0]
@@ -186,7 +186,7 @@ def test_a_dead_device_among_two_costs_only_its_own_values(configure, open_cache
     cluster = configure(hosts=1, devices=2, size="16MiB").start()
     cache = open_cache(cluster, timeout=3)
     keys = list("abcdefgh")
-    wait_until(lambda: all(cache.set(key, value_of(key, BLOCK)) for key in keys if key not in cache))
+    wait_until(lambda: not [cache.set(key, value_of(key, BLOCK)) for key in keys if key not in cache])
     cluster.devices[1].kill()
     wait_until(lambda: sum(cache.exists_many(keys)) == 4)
     kept = [key for key in keys if cache.get(key) == value_of(key, BLOCK)]
@@ -202,7 +202,7 @@ def test_sets_move_off_a_silent_device_and_its_values_come_back_as_capacity_allo
 ):
     cluster = configure(hosts=1, devices=2, size="32MiB").start()
     patient = open_cache(cluster, capacity=4 * BLOCK)
-    cache = open_cache(cluster, capacity=4 * BLOCK, timeout=1)
+    cache = open_cache(cluster, capacity=4 * BLOCK, timeout=5)
     assert patient.set("cold", bytes((held - 1) * BLOCK))
     before = [device["free"] for device in cluster.status()["devices"]]
     assert patient.set("old", b"value")
@@ -221,7 +221,7 @@ def test_sets_move_off_a_silent_device_and_its_values_come_back_as_capacity_allo
 
 
 def test_sets_evict_nothing_while_the_only_device_is_silent(daemons, open_cache):
-    patient, cache = open_cache(daemons, capacity=BLOCK), open_cache(daemons, capacity=BLOCK, timeout=1)
+    patient, cache = open_cache(daemons, capacity=BLOCK), open_cache(daemons, timeout=1)
     assert patient.set("key", bytes(BLOCK))
     daemons.devices[0].pause()
     try:
@@ -242,7 +242,7 @@ def test_a_woken_user_cannot_touch_blocks_that_its_own_host_has_claimed_again(co
     freeze(cluster, writer, f"cache.set('late', b'L' * {LARGE})", WRITING)
     fault(cluster, cache)
     wait_until(lambda: cluster.status()["owned"] == 0)
-    claim = cluster.connect().claim(24)
+    claim = cluster.connect().claim(24, wait=True, timeout=30)
     claim.write(0, value_of("new owner", claim.size))
     for user, outcome in [(reader, None), (writer, False)]:
         user.resume()

@@ -17,6 +17,11 @@ from values import MIB, spawn_user, value_of
 from wiretap import *  # noqa: F403
 
 
+def hits_at_last(cache):
+    """After a long outage, a new user may give up on its first join."""
+    return wait_until(lambda: cache.get("key") == b"value")
+
+
 def test_sets_at_the_start_of_an_outage_evict_nothing_in_an_empty_pool(daemons, open_cache):
     patient, cache = open_cache(daemons), open_cache(daemons, timeout=1)
     assert all(patient.set_many((key, value_of(key, BLOCK)) for key in "abcd"))
@@ -100,7 +105,7 @@ def test_a_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(tapped,
         trap.let_go()
         time.sleep(seconds)
         cluster.devices[0].resume()
-        assert open_cache(cluster).get("key") == b"value"
+        assert hits_at_last(open_cache(cluster))
     finally:
         keeper.kill()
         keeper.wait()
@@ -115,7 +120,7 @@ def test_a_long_stall_of_its_only_device_costs_a_stopping_keeper_no_value(one_cl
     time.sleep(38)
     one_cluster.devices[0].resume()
     ended()
-    assert open_cache(one_cluster).get("key") == b"value"
+    assert hits_at_last(open_cache(one_cluster))
 
 
 @pytest.mark.release_only

@@ -6,6 +6,7 @@ import stat
 
 import pytest
 
+from faults import paused
 from harness import BLOCK, is_running, pause, wait_until
 from keepers import restart_keeper
 from tenure.cache import Cache
@@ -181,8 +182,9 @@ def test_closing_waits_for_no_keeper_and_opens_and_closes_reach_it_later(one_clu
 def test_a_socket_at_a_path_that_was_a_link_has_a_cache_of_its_own(configure, open_cache):
     cluster = configure(transport="tcp").start()
     assert open_cache(cluster).set("key", b"zero")
-    (socket := cluster.runtime / "host-1.sock").rename(aside := cluster.runtime / "aside")
-    socket.symlink_to("host-0.sock")
+    with paused(cluster.agents[1]):  # or it might make its socket again
+        (socket := cluster.runtime / "host-1.sock").rename(aside := cluster.runtime / "aside")
+        socket.symlink_to("host-0.sock")
     Cache(socket=socket).close()
     aside.replace(socket)
     cache = open_cache(cluster, 1)

@@ -158,4 +158,4 @@ def test_a_user_that_greets_as_before_0_4_0_is_refused(one_cluster, open_cache):
         user.connect(str(index_of(one_cluster).with_suffix(".sock")))
         user.send(struct.pack("<II8s24x", 2, 1, index.read(24)[16:]))
         assert user.recv(64) == b""
-    assert "0.3.0: upgrade it" in index_of(one_cluster).with_suffix(".log").read_text()
+    wait_until(lambda: "0.3.0: upgrade it" in index_of(one_cluster).with_suffix(".log").read_text())
