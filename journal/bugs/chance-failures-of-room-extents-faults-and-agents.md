@@ -12,6 +12,8 @@ Each test was read, and run while its threads were held up for up to a second. *
 | Five in which claims that fit must not be refused | The same, or the quota does not move in 0.8 s | `Unrefused` allows a refusal only after 0.5 s, or while a device is late. Time alone was not enough: a device that was silent already gives a refusal in 4 ms | Three |
 | `few_claims_within_the_quota_wait` | Up to 43 of the first 1,200 claims wait with no stall, and none later. The limit was 50 of 5,000 | The same 1%, of 20,000. The bug made 3% wait throughout | Reached 45 |
 | `a_cache_keeps_its_part_of_a_quota` | [A fault of the managers](a-silent-draining-device-halves-a-cache.md) | Mended | Yes |
+| `a_waiting_claim_moves_on` | In 4 runs of 240 the willing holder was no longer asked, probably since a debt of 250 ms had made it firm. Answering every kind of request did not cure it | It releases a block every 3 s, where 52 are needed | Yes |
+| `whose_file_lacks_a_device` | Probably that a pause of 0.3 s ends the steady demand that promise 12 needs | Its 10 s count from the last such pause | Yes |
 | Those with a `Hoarder` | A listener that stands still is asked again, and paid twice. Two threads raced for its last claim. `fill` stopped at any refusal | It skips repeats, and fills to a count | No |
 | `a_take_is_an_ordinary_claim`, `gives_its_blocks_back_when_asked` | An unused reserve shrinks after a second, and none serves from a silent device | The first needs one undisturbed round. The second takes first | No |
 | Promise 2 | It raced the known refusal of the last blocks | It waits for them | No |
