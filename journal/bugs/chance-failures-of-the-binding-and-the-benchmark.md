@@ -14,6 +14,8 @@ Found by reading each test, and by holding up its threads at random.
 | The greenlets' batch of gets | It could end before SIGSTOP took effect, and its alarm then ring during the exit | It awaits the pause | Read |
 | The benchmark's figures of one phase | A stall could cover a phase of 1 s, or shorten a fault | Phases of 4 s, and later starts on separate machines | Read |
 | `caches_that_replace…` | The pool could refill between a fence and the next sample. Two medians could share a bucket | A fence in an idle phase, and a unit test of a write's time | Read |
+| `caches_that_replace…` | One sample of the holdings dips while grants lag behind their victims | The highest of that phase's four | 0.93, for a bound of 0.9 |
+| `a_calm_run_reports_every_figure` | A pool that lagged got the next phase's releases before it was full, and refused nothing | The phase that asks too much comes last | Under TSan on two cores, 2 runs of 4 |
 | `a_trace_is_replayed_within_its_fill` | Holdings were read while a victim's release was under way | The trace ends with a late hit | Read |
 
 Wrong guesses: that being fenced keeps an agent from naming the lossy path, and that a timed-out item still opens a pipe, which a test could count.
