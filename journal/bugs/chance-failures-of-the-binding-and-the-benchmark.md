@@ -16,8 +16,10 @@ Found by reading each test, and by holding up its threads at random.
 | `caches_that_replace…` | The pool could refill between a fence and the next sample. Two medians could share a bucket | A fence in an idle phase, and a unit test of a write's time | Read |
 | `caches_that_replace…` | One sample of the holdings dips while grants lag behind their victims | The highest of that phase's four | 0.93, for a bound of 0.9 |
 | `a_calm_run_reports_every_figure` | A pool that lagged got the next phase's releases before it was full, and refused nothing | The phase that asks too much comes last | Under TSan on two cores, 2 runs of 4 |
+| `whole_values_are_read…`, under TSan | An access has 500 ms, and the median write took 300 to 470 | That build runs it and judges its promises, but does not demand that any access was in time | On four busy cores |
 | `a_trace_is_replayed_within_its_fill` | Holdings were read while a victim's release was under way | The trace ends with a late hit | Read |
 
 Wrong guesses: that being fenced keeps an agent from naming the lossy path, and that a timed-out item still opens a pipe, which a test could count.
 
 The benchmark's faults still run by the clock. `quick/hosts.toml` needs a fence within 5 s of silence, which took up to 3.4 s on very busy cores.
+`quick/eight.toml` had a healthy host fenced under TSan when all its processes together got 0.6 of a core.

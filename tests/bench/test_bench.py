@@ -218,11 +218,12 @@ def test_whole_values_are_read_and_checked_through_overload(bench, workload, arg
     report = bench(workload(text), *arguments.split())
     total = report["total"]
     assert sum(total["good_bytes_by_host"]) == pytest.approx(total["good_bytes_per_s"] * total["seconds"])
-    assert [moved > 0 for moved in total["good_bytes_by_host"]] == [False, True, True]
-    assert total["read_us"]["max"] > 0 < total["cpu_seconds_per_gb"]
     assert total["written_us_by_kind"]["small"]["max"] > 0
     assert total["kinds"]["small"]["asked"] < 1000
-    assert report["checks"]["stamps_read"] > 0
+    if not UNDER_TSAN:  # where one value takes most of the 500 ms that an access has
+        assert [moved > 0 for moved in total["good_bytes_by_host"]] == [False, True, True]
+        assert total["read_us"]["max"] > 0 < total["cpu_seconds_per_gb"]
+        assert report["checks"]["stamps_read"] > 0
 
 
 @pytest.mark.parametrize("target", ["tenure", "echo"])
