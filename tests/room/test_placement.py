@@ -148,6 +148,7 @@ def test_claims_spill_over_to_the_other_devices(configure):
     cluster = configure(size="8GiB", devices=4).up()
     claim = Unrefused(cluster)
     _held = [claim(8) for _ in range(SEGMENT)]
+    assert claim.excused <= 2
     assert claim_until_refused(claim.worker, 8) == ([], "full")
 
 

@@ -158,9 +158,10 @@ def test_workers_of_one_host_are_not_refused_its_quota_on_many_devices(configure
         held = []
         for blocks in sizes_within_quota(held, seconds=10):
             held.append(claim(blocks))
+        return claim.excused
 
     with ThreadPoolExecutor() as threads:
-        list(threads.map(keep_to_a_third, [Unrefused(cluster) for _ in range(3)]))
+        assert sum(threads.map(keep_to_a_third, [Unrefused(cluster) for _ in range(3)])) < 10
 
 
 @pytest.mark.release_only
