@@ -28,6 +28,7 @@ Running 197 of them with commands that started a second late found nothing.
 | `a_pool_outgrows_the_previous_release` | A dead worker's slots close on each device apart | It waits for all | Read |
 | `up_leaves_alone_another_cluster` | Its own `status` made `up` restart the device that it then inspected | It reads the list of processes | Read |
 | `the_page_shows_an_outage` | The manager's polls had not yet seen the claim that was lost | It waits for a later event | Read |
+| Two that list rejections | An agent's beat may be `replaced` after a stall | They leave those out | Read |
 | Some that read a daemon's output | Another thread writes it | They wait | Read |
 
 The earlier `tenure quota --timeout 2s` did not hang. The test repeated it for 120 s, and each try was incomplete. Why is not known.
@@ -35,6 +36,7 @@ The earlier `tenure quota --timeout 2s` did not hang. The test repeated it for 1
 ## Left
 
 - `tenure status` gives up on a device that is silent for 1 s, though it would wait 5 s for a slow one.
+- A beat that a stalled device answers with `replaced` counts as a rejection, and raises that alert. Three tests of the monitor demand a count of exactly 1.
 - A change still fails if it is hindered at the very moment of its timeout.
 - A claim is refused if the only device with room is silent for 500 ms. Many tests of two devices make such a claim once.
 - Evictions that are scraped before their namespace's first report count under the other namespaces.

@@ -129,9 +129,9 @@ class Unrefused:
         return claim
 
 
-def rejections(cluster):
+def rejections(cluster, *filters):
     """Less the requests that a device reached so late that their sender had dialled again."""
-    return [record for record in cluster.log("--rejected") if record["result"] != "replaced"]
+    return [record for record in cluster.log("--rejected", *filters) if record["result"] != "replaced"]
 
 
 class Cuts:
