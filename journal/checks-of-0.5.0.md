@@ -1,7 +1,7 @@
 # The checks of 0.5.0
 
 A model ran these, on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
-No run lost a claim, a byte or a ban, or read a wrong byte. **Six long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
+No run lost a claim, a byte or a ban, or read a wrong byte. **Eight long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
 
 | Commit | What the product had gained |
 |---|---|
@@ -27,7 +27,8 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Six long histories
 | The long history, 17 of its 36 clusters | `67a66f49`, `45cfc769` | They passed, and were not run again |
 | 13 others | `124d61e3` | 9 passed |
 | The last 6 | `7c04c0f9` | 5 passed |
-| All 36 again, 16 at a time, stopped after ten minutes | `097fd1f1` | 18 passed, and 17 had not ended. **Seed 61 broke `full-means-full` and `last-blocks-granted`,** which 63 and 64 had broken. It was not traced |
+| All 36 again, 16 at a time, stopped after ten minutes | `097fd1f1` | 18 passed, and 17 had not ended. **Seed 61 broke `full-means-full` and `last-blocks-granted`,** which 63 and 64 had broken. It is [an open bug](bugs/a-pause-does-not-end-steady-demand.md) |
+| 15 of the 36, three at a time, with [mended checks](bugs/chance-failures-of-histories.md) | `a669f651` | 12 passed, among them seeds 21, 25, 61, 64 and 113. **Seeds 62 and 63 failed** with the signs of that bug, and 63 also showed two faults of the check. **Seed 81** never judged `values-outlive-the-keeper`, which was not traced |
 | `soak.toml`, for 30 minutes at 8,000 operations/s for 200,000 | `124d61e3` | **Failed:** 4 of 408 fences broke promise 4. Its 43 million records had no other violation, leak or healthy host fenced |
 | `soak-full.toml` with reserves, for 30 minutes at 3,000 inserts/s for 100,000 | `124d61e3` | **Failed:** 15 of 403 fences broke promise 4. Its 34 million records had nothing else |
 | Both soaks again, for 30 minutes at those rates | `097fd1f1` | Both passed, with 424 and 422 fences, and 47 and 36 million records. Fence to free took at most 8.2 and 5.6 s |
@@ -48,7 +49,7 @@ Nothing was mended for the second try, in which each soak shared four cores with
 
 ### The histories that failed
 
-None of the first five was run again, and their checks are unchanged.
+This is what was known at first. The checks of 63, 64 and 21 have since been [mended](bugs/chance-failures-of-histories.md).
 
 | Seed | What failed | Cause |
 |---|---|---|
@@ -62,7 +63,7 @@ None of the first five was run again, and their checks are unchanged.
 
 [The rules](../docs/contributors/shares.md#when-a-claim-may-be-refused) let a share bind such a host while another like it has steady demand, and `refusals-have-grounds` passed. The two checks never allow that, since the workload pauses for 0.5 s in every 2.
 But one worker goes on through each pause, and both failures came within 2 s of the moment when such a worker would turn steady if its next pause went unseen. Records that are 250 ms apart can show that pause as under 0.3 s.
-This is inferred: the history does not have the workers' flags. The rule is as in 0.4.0. **Wrong guess:** that a waiting claim had bridged the pause.
+This is inferred: the history does not have the workers' flags. The rule is as in 0.4.0. **Wrong guess:** that a waiting claim had bridged the pause. In seed 61, one did.
 
 ## The upgrade
 

@@ -7,7 +7,7 @@
 - **Cause.** A worker looks for pauses only between its records. A claim that has waited stands in them for 250 ms more, and they may be 250 ms apart. So a pause of 0.3 to 0.6 s can go unseen. That rival's pause followed a claim that had waited for 0.2 s.
 - **Test,** expected to fail: `ExpectedToFailAPauseAfterAWaitingClaimEndsSteadyDemand` in `src/client/worker/back/figures_test.cc`. It plays those times.
 - **The checks were wrong too,** since they never allowed for steady demand. They now do, as documented, and seed 61's history still fails.
-- **Seed 63** failed again. Each of its four bursts of such refusals had a rival that would be steady but for pauses of 0.34 to 0.51 s. The tapes do not have the flags, so that is inferred. Seed 64's tapes were not kept.
+- **Seed 63** failed again. Each of its four bursts of such refusals had a rival that would be steady but for pauses of 0.34 to 0.51 s. So had the one burst of seed 62. The tapes do not have the flags, so that is inferred. Seed 64's tapes were not kept.
 
 **The fix, not applied.** It compiles, and nothing has run with it. It changes the simulation's traces, so the usual seeds and the planted bugs must run first.
 

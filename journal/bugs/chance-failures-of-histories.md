@@ -1,6 +1,7 @@
 # Chance failures of the histories
 
 Single threads of the tests' processes were held up at random. With holds of at most 250 ms, 9 of 14 short histories failed.
+With the watcher, and holds of 250 to 1,000 ms, none of 64 did. They ran on crowded cores, where stalls excused about half of the time in those that were read.
 
 | What failed | Cause | Fix | Evidence |
 |---|---|---|---|
