@@ -49,12 +49,12 @@ def test_the_loss_of_a_device_spoils_only_whole_prompts(configure, open_cache, s
 
 @pytest.mark.parametrize("drained", ["device", "host"])
 def test_a_drain_moves_values_to_one_device(configure, open_cache, drained):
-    cluster = start_members(configure, hosts=2, devices=3)
+    cluster = start_members(configure, hosts=2, devices=3, size="3GiB")
     cache, _heir = (open_cache(cluster, head, shared=True) for head in range(2))
     assert all(cache.set(str(number), PAGE) for number in range(180))
     fullest = min(cluster.status()["devices"], key=lambda device: device["free"])["index"]
     cluster.tenure(drained, "drain", fullest if drained == "device" else 0)
     stores = [line for line in cluster.log() if (line["op"], line.get("area")) == ("store", "data")]
     devices = {line["block"]: line["device"] for line in stores if line["worker"] == "cache-keeper"}
-    # It changes only when one is late. A cache that grows changes at every block.
-    assert sum(last != device for last, device in pairwise(devices.values())) < len(devices) / 3
+    # It changes only when one is late. A cache that grows changes at a third of its blocks or more.
+    assert sum(last != device for last, device in pairwise(devices.values())) < len(devices) / 4
