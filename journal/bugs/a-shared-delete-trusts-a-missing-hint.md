@@ -36,4 +36,4 @@ Three more were reasoned out, and then shown by tests in `tests/cache/test_share
 | An empty value, whose keeper slept while each device in turn lost its memory | The keeper drops them once no device is left at which it has listened from the start | Counting any device at which it has listened: the model showed that a keeper which wakes can reach a new one before it hears that the last old one is gone |
 
 `model/deletes.pml` has all of these rules. **For an empty value it assumes what the code does not ensure:** that nobody hits it between an era's end and its host's hearing of that.
-A host that was on only one device's roll is on none once that device has forgotten it. If it then reaches another device first, a deleted empty value can hit until it hears. No run has shown that: a test that killed the other device meanwhile, and paused the keeper and its agent, got only misses.
+A host that was on only one device's roll is on none once that device has forgotten it. If it then reaches another device first, a deleted empty value can hit until it hears. `tests/cache/test_open_sharing.py` shows that by pausing the other device, and then the keeper and its agent. Killing that device gave only misses.
