@@ -8,7 +8,7 @@ Running 197 of them with commands that started a second late found nothing.
 | Test | Cause | Fix | |
 |---|---|---|---|
 | `workers_are_served_after_a_takeover_that_fails` | `up` stopped the managers before they had confirmed the restarted devices, which then served nobody | It waits up to 3 s for that | Read, then forced |
-| `commands_succeed_over_a_distant_link` | Once a change was past its timeout, one slow sync ended it | That hindrance has the timeout too | Read, then forced |
+| `commands_succeed_over_a_distant_link` | Once a change was past its timeout, one slow sync ended it | None. `5783bfa7` gave that hindrance the timeout too, and was taken back: in seed 14198 a ban that ran 5 s past its timeout then banned again over a later unban | Read, then forced |
 
 ## In the tests
 
@@ -37,7 +37,7 @@ The earlier `tenure quota --timeout 2s` did not hang. The test repeated it for 1
 
 - `tenure status` gives up on a device that is silent for 1 s, though it would wait 5 s for a slow one.
 - A beat that a stalled device answers with `replaced` counts as a rejection, and raises that alert. Three tests of the monitor demand a count of exactly 1.
-- A change still fails if it is hindered at the very moment of its timeout.
+- A change over a distant link fails if it is hindered once it is past its timeout.
 - A claim is refused if the only device with room is silent for 500 ms. Many tests of two devices make such a claim once.
 - Evictions that are scraped before their namespace's first report count under the other namespaces.
 - The manual's examples of the cache have its default timeout of 1 s.

@@ -32,7 +32,7 @@ def overwrite(cluster, offset, data):
 
 
 def await_every_device(cluster, head):
-    """Keepers and users wait only 200 ms for the last device. They have it once a later worker has."""
+    """Keepers and users wait only briefly for the last device. They have it once a later worker has."""
     import tenure
 
     if len(cluster.devices) > 1 and all(daemon.awake for daemon in cluster.devices + cluster.agents):

@@ -274,13 +274,10 @@ Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {
     outcome.unreached.push_back({DeviceIndex{} + device});
   const Instant last = runtime_.now() + timeout + kLongestOvertime;
   Task<bool> pursuit = pursue(replicas_, std::move(what), outcome);
-  Instant gives_up{};  // a hindrance that begins in overtime, such as one slow sync, has the timeout too
   for (Duration limit = timeout;; limit = kRetry) {
     Task<std::optional<bool>> wait = within(runtime_, limit, end_of(pursuit));
     const std::optional<bool> ended = co_await wait;
-    const Instant now = runtime_.now();
-    if (ended || now >= last || (!outcome.unhindered && now >= gives_up)) co_return outcome;
-    if (outcome.unhindered) gives_up = now + timeout;
+    if (ended || !outcome.unhindered || runtime_.now() >= last) co_return outcome;
   }
 }
 
