@@ -1,0 +1,64 @@
+// A manager and workers together, on the simulated clock.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "client/worker/testing.h"
+#include "daemons/manager/manager.h"
+
+namespace tenure::manager {
+namespace {
+
+constexpr BlockCount kBlocks = 400;
+
+struct NoDisk : ManagerEnvironment {
+  Task<bool> save(const control::Policy& /*policy*/) override { co_return true; }
+};
+
+// A host whose one worker evicts its oldest blocks.
+struct Evictor {
+  Evictor(control::TestPool& its_pool, uint16_t head)
+      : pool(its_pool), beating(worker::keep_beating(pool, head)) {
+    Grant grant;
+    grant.head = Head{head};
+    const Credential credential{pool.rigs[0].worker(head).identity()};
+    grant.devices.push_back({pool.sites[0].endpoint, BlockCount{}, kBlocks, credential});
+    core.update(grant);
+  }
+  void insert() {
+    for (BlockCount lack = core.lack(1, false).value_or(0); lack > 0 && !held.empty(); --lack) {
+      core.stock().drop({held.front().detach(), false, true});
+      held.pop_front();
+    }
+    core.attend();
+    core.claim({1}, 1s, [this](Result<worker::Handle> claim) {
+      if (claim.ok()) held.push_back(claim.value());
+    });
+    pool.pass(2ms);
+  }
+
+  control::TestPool& pool;
+  Task<> beating;
+  worker::WorkerCore core{pool};
+  std::deque<worker::Handle> held;
+};
+
+TEST(FairShares, ACacheThatOncePausedInDebtIsAskedAgainBesideASmallNewcomer) {
+  control::TestPool pool;
+  pool.add(kBlocks);
+  NoDisk disk;
+  const Manager manager(pool, {.devices = pool.sites}, disk, {});
+  Evictor first(pool, 0);
+  Evictor late(pool, 1);
+  for (int round = 0; round < 500; ++round) first.insert();
+  for (int round = 0; round < 500; ++round) late.insert();
+  ASSERT_EQ(first.held.size(), kBlocks);
+  for (const Instant end = pool.now() + 3s; pool.now() < end;) {
+    first.insert();
+    late.insert();
+  }
+  EXPECT_GE(late.held.size(), kBlocks / 2 * 9 / 10);
+}
+
+}  // namespace
+}  // namespace tenure::manager
