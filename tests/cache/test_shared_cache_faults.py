@@ -169,7 +169,7 @@ def test_hints_and_epochs_outlive_a_restart_of_every_device(members, holder, ask
 
 @pytest.mark.parametrize("lost", [0, 1])
 def test_a_new_device_gets_the_hints_and_brings_back_nothing_cleared(members, holder, asker, lost):
-    """Empty values lie on no device."""
+    members.tenure("device", "drain", lost)  # so that the values lie on the other
     kept = [f"kept-{number}" for number in range(64)]
     assert holder.set("cleared", b"") and asker.clear()
     assert all(asker.set_many(dict.fromkeys(kept, b"")))
