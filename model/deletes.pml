@@ -1,9 +1,9 @@
 /* A shared delete of one value, against whatever befalls its holder. Run it with check.py.
  *
- * A pause is any process not being scheduled. The value lies on device 0 of two, or is empty and lies nowhere.
+ * A pause is any process not being scheduled. The value lies on device 0 of two, even if it is empty.
  * It is assumed that the heir is on the rolls, that a keeper which can write or accept a block can listen at that
- * device, and that a delete's asks arrive while a bequest lingers. So is what the code does not ensure: that a
- * keeper lends no empty value between an era's end and hearing of it, and that its users hear at once.
+ * device, and that a delete's asks arrive while a bequest lingers. Every hit, though it loads nothing for its
+ * caller, needs an answer from that device.
  * What must hold: once the delete has said True or False, nobody can hit the value.
  */
 #ifndef FAULTS
@@ -22,21 +22,18 @@ mtype = {
   offers_keep_place,   /* a host stays on the roll while its blocks are on offer */
   life_before_offers,  /* ... and the device looks at those second */
   enrols_then_accepts, /* the next keeper listens before it accepts them */
-  blockless_drops,     /* it drops the shared values if it gets no block */
-  refused_drops,       /* ... or if no device lets it listen */
+  refused_drops,       /* it drops the shared values if no device lets it listen */
   former_member_stays, /* a host stays on the roll though it is no longer a member */
-  forgotten_drops,     /* a keeper drops its empty values once the eras of all its anchors have ended */
-  anchors_come_first,  /* ... which are the devices that it reached before it had any */
-  lag_hides_empty,     /* users pass over empty values until the keeper has seen the present eras */
+  device_guards_hit,   /* a hit needs the value's block, and not only the index */
   leaver_doubts,       /* a keeper promises nothing while it bequeaths */
   bequest_lingers,     /* ... and for a while afterwards */
   heir_doubts          /* nor does an heir, until it has stored its batch */
 };
 
-bit is_empty, was_set, has, owned, offered, serves = 1, member = 1, lags;
+bit was_set, has, owned, offered, serves = 1, member = 1;
 byte keeper = 1;       /* which of the holder's keepers lives */
 byte enrolled[2];      /* which one each device has noted */
-bit anchor[2], ended[2];  /* the keeper's anchors; and the eras whose end it has yet to hear of */
+bit ended[2];          /* the eras whose end it has yet to hear of */
 bit bequeaths, inherits, in_hand, heir_has;
 bit looking, asking, deleted;
 byte faults = FAULTS;
@@ -45,17 +42,16 @@ bit P_deleted_value_hit;
 #define check(bad, name) name = (bad); assert(!name)
 #define LISTENS (serves && member && (enrolled[0] == keeper || enrolled[1] == keeper))
 #define MAY_LISTEN(device) (member && !ended[device] && !looking)
-#define IS_WHOLE (has && (is_empty || owned))
-#define HITS (IS_WHOLE && serves && member && !(is_empty && lags && ON(lag_hides_empty)))
+#define HITS (has && (owned || !ON(device_guards_hit)) && serves && member)
 inline listen(device) {
   printf("the keeper listens at device %d\n", device);
-  enrolled[device] = keeper; anchor[device] = anchor[device] || !has || !serves || !ON(anchors_come_first)
+  enrolled[device] = keeper
 }
 inline end_era(device) {
   printf("FAULT device %d fences the holder, or loses its memory\n", device);
-  faults--; enrolled[device] = 0; ended[device] = 1; lags = 1
+  faults--; enrolled[device] = 0; ended[device] = 1
 }
-inline catch_up() { anchor[0] = anchor[0] && !ended[0]; anchor[1] = anchor[1] && !ended[1]; ended[0] = 0; ended[1] = 0; lags = 0 }
+inline catch_up() { ended[0] = 0; ended[1] = 0 }
 
 active proctype Faults() {
 end: do
@@ -68,23 +64,19 @@ end: do
 }
 
 active proctype Keeper() {
-  if :: is_empty = 1 :: skip fi;
 end: do
   :: d_step { MAY_LISTEN(0) -> listen(0) }
   :: d_step { MAY_LISTEN(1) -> listen(1) }
-  :: d_step { !was_set && (anchor[0] || (is_empty && anchor[1]) || !ON(listens_before_set)) ->
-       was_set = 1; has = 1; owned = !ended[0] && (anchor[0] || !is_empty);
-       printf("the value is set; empty: %d\n", is_empty) }
-  :: d_step { lags -> catch_up(); has = has && (!is_empty || anchor[0] || anchor[1] || !ON(forgotten_drops));
-       printf("the keeper catches up\n") }
+  :: d_step { !was_set && (enrolled[0] == keeper || ended[0] || !ON(listens_before_set)) ->
+       was_set = 1; has = 1; owned = !ended[0]; printf("the value is set\n") }
+  :: d_step { ended[0] || ended[1] -> catch_up(); printf("the keeper catches up\n") }
   :: d_step { faults -> faults--; serves = 0; offered = owned; printf("FAULT the keeper gives its blocks\n") };
-     d_step { keeper++; anchor[0] = 0; anchor[1] = 0; catch_up(); printf("the next keeper starts\n") };
+     d_step { keeper++; catch_up(); printf("the next keeper starts\n") };
      if :: d_step { ON(enrols_then_accepts) && MAY_LISTEN(0) -> listen(0) }
         :: d_step { !member || ended[0] -> has = has && !ON(refused_drops) }
         :: !ON(enrols_then_accepts)
      fi;
-     atomic { has = has && (offered || !ON(blockless_drops)); offered = 0; serves = 1; printf("it accepts\n") }
-  :: d_step { is_empty && owned -> owned = 0; printf("the keeper releases its last block\n") }
+     atomic { has = has && offered; offered = 0; serves = 1; printf("it accepts\n") }
   od
 }
 

@@ -25,7 +25,7 @@ While it bequeaths, and for 2 s more, it erases but promises nothing, since an h
 **A wrong guess:** the first test wiped every device. That clears the namespace, so `False` was right there.
 
 A tester then found two holes. A drained host's keeper was killed, and so left the roll, while its heir had a batch in hand: 156 of 200 deleted values came back. An heir now promises nothing until it has stored its batch.
-And an empty value lies in no block, so it outlived a ban, in which its host is off the roll. A keeper now drops those when it learns of a fence.
+And an empty value lies in no block, so it outlived a ban, in which its host is off the roll. A keeper then dropped those when it learnt of a fence.
 
 Three more were reasoned out, and then shown by tests in `tests/cache/test_shared_cache_faults.py`.
 
@@ -35,5 +35,26 @@ Three more were reasoned out, and then shown by tests in `tests/cache/test_share
 | An empty value, hit by its own host while the keeper slept through a fence | The keeper notes in the index which eras it has seen. Users that have others pass over empty values | Giving each a byte in a block would end the special case, but changes the index that 0.4.0 shares |
 | An empty value, whose keeper slept while each device in turn lost its memory | The keeper drops them once no device is left at which it has listened from the start | Counting any device at which it has listened: the model showed that a keeper which wakes can reach a new one before it hears that the last old one is gone |
 
-`model/deletes.pml` has all of these rules. **For an empty value it assumes what the code does not ensure:** that nobody hits it between an era's end and its host's hearing of that.
-A host that was on only one device's roll is on none once that device has forgotten it. If it then reaches another device first, a deleted empty value can hit until it hears. `tests/cache/test_open_sharing.py` shows that by pausing the other device, and then the keeper and its agent. Killing that device gave only misses.
+## The patches for empty values were not enough
+
+They all assumed that nobody hits between an era's end and its host's hearing of that. A host that was on only one device's roll is on none once that device has forgotten it.
+With its keeper and agent paused, its users reached the other device, and hit a deleted empty value. (Killing that other device, rather than pausing it, gave only misses.)
+**`exists`, `size_of` and `touch` had the hole for values of every size,** and a paused keeper was enough: they believed the index. No document allowed that.
+
+**Cause:** a hit that the value's own device took no part in.
+
+**Fix:** every hit needs that device's answer in the value's era, in which the keeper is on its roll.
+
+- An empty shared value takes one byte of a block. Private ones take none, so a library of 0.4.0 sees no change.
+- A lookup of the host's own values loads one byte from each of their devices, while the epoch is on its way.
+- A keeper sends "there", and an empty value, through the value's device instead of the ask's. No note changed.
+
+That replaced the drop at a fence, the anchors, the digest of eras in the index, the wait for it, and the drop by a keeper that gets no block. `model/deletes.pml` has one rule in place of four.
+`where_many` is still a guess, as it says.
+
+**The price:** an empty shared value is lost with its device, needs room, and counts as one byte in the statistics. A keeper of 0.4.0 would take it for damage, and start empty.
+On a busy machine, over shared memory, `exists` of one own value took 7, 6 and 8 µs against 5, 4 and 33 before, and of 256 took 131, 118 and 102 µs against 113, 100 and 101.
+
+**What lost:** a fresh answer from one of the keeper's anchors. It would have been one more patch, and left the lookups as they were.
+
+**Still assumed,** by the model too: a keeper that can reserve room on a device also listens there. The code only ensures that it has tried, and tries again within 50 ms.

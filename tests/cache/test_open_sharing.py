@@ -2,9 +2,8 @@
 
 import pytest
 
-from faults import dead, paused
+from faults import paused
 from harness import wait_until, watch
-from keepers import keeper_paused
 from sharing import start_members
 
 
@@ -32,19 +31,3 @@ def test_a_host_that_hears_of_a_removal_before_the_holder_goes_on_hitting(config
         missed = watch(lambda: any(asker.get(key) is None for key in keys), 30)
     if missed:
         pytest.fail("a get missed")
-
-
-@pytest.mark.xfail(reason="no device knows of its keeper any more", raises=pytest.fail.Exception)
-def test_a_delete_reaches_an_empty_value_whose_keeper_had_only_one_device(configure, open_cache):
-    cluster = start_members(configure, hosts=2, devices=2)
-    private, asker = open_cache(cluster), open_cache(cluster, 1, shared=True)
-    cluster.devices[1].pause()
-    holder = open_cache(cluster, shared=True)
-    assert holder.set("key", b"")
-    with keeper_paused(private), paused(cluster.agents[0]):
-        cluster.devices[1].resume()
-        with dead(cluster.devices[0]):
-            cluster.devices[0].wipe_memory()
-        wait_until(lambda: asker.delete("key") is False)
-        if watch(lambda: holder.get("key") == b"", 30):
-            pytest.fail("the deleted value hit")

@@ -138,6 +138,22 @@ def test_an_empty_value_does_not_outlive_every_device_that_knew_its_keeper(membe
     assert (holder.get("key"), asker.get("key")) == (None, None)
 
 
+@pytest.mark.parametrize("value", [b"", b"value"], ids=["empty", "short"])
+def test_no_call_finds_a_deleted_value_whose_keeper_had_only_one_device(members, asker, open_cache, value):
+    private = open_cache(members)
+    members.devices[1].pause()
+    holder = open_cache(members, shared=True, timeout=2)
+    wait_until(lambda: holder.set("key", value) and holder.get("key") == value)
+    with keeper_paused(private), paused(members.agents[0]):
+        members.devices[1].resume()
+        with dead(members.devices[0]):
+            members.devices[0].wipe_memory()
+        wait_until(lambda: asker.delete("key") is False)
+        wait_until(lambda: holder.where_many(["key"]) == [0])  # so it has a device, and has not heard
+        assert not holder.exists("key") and not holder.touch("key")
+        assert holder.get_into("key", bytearray(8)) is None
+
+
 def test_a_former_member_holds_up_deletes_until_its_next_keeper_drops_its_values(members, holder, asker):
     assert holder.set("key", b"value")
     with first_host_no_member(members):

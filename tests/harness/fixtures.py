@@ -119,7 +119,7 @@ def open_cache(configure):
     def open_one(cluster, head=0, timeout=PATIENT, **options):
         folders.add(cluster.runtime)
         with contextlib.ExitStack() as stack:
-            # Before it shares, since only the devices that a keeper has by then keep its empty values.
+            # Before it shares, since a call misses the values and hints of a device that it lacks.
             if len(cluster.devices) > 1 and (cluster, head) not in hosts:
                 hosts.add((cluster, head))
                 stack.enter_context(Cache(cluster.dir, head, timeout=PATIENT))

@@ -103,7 +103,7 @@ class Index {
   // False if the pieces do not add up to the size, as when a user reads links that are being reused.
   template <typename Visit>
   bool for_each_piece(const IndexEntry& value, Visit visit) const {
-    const uint64_t size = value.size;
+    const uint64_t size = value.room();
     ValuePiece piece = value.piece;
     LinkId more = value.more;
     uint64_t seen = 0;

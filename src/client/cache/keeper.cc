@@ -160,7 +160,7 @@ class Keeper {
  private:
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
-  // Only the offers keep the host on the rolls between two keepers. With none, only empty values are left.
+  // Only the offers keep the host on the rolls between two keepers.
   std::map<BlockId, Permit> take_over(Worker& worker) {
     std::vector<EntryRef> shared;
     index_->for_each_entry([&](EntryId id, uint64_t word) {
@@ -168,8 +168,7 @@ class Keeper {
     });
     const bool is_refused = !shared.empty() && !std::exchange(is_enrolled_, true) && !enrol(worker);
     std::map<BlockId, Permit> held = holder_.take_over();
-    if (held.empty() || is_refused)
-      std::ranges::for_each(shared, [this](EntryRef value) { index_->withdraw(value); });
+    if (is_refused) std::ranges::for_each(shared, [this](EntryRef value) { index_->withdraw(value); });
     return held;
   }
 

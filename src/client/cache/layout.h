@@ -43,6 +43,11 @@ constexpr NamespaceId private_id(uint64_t hash) {
   return NamespaceId{is_shared(NamespaceId{hash}) ? ~hash : hash};
 }
 
+// The bytes that a value takes in blocks. An empty shared one takes one, so that a device guards it too.
+constexpr uint64_t room_of(NamespaceId space, uint64_t size) {
+  return size == 0 && is_shared(space) ? 1 : size;
+}
+
 using KeyHash = std::array<uint64_t, 2>;
 
 // A key, as the index knows it: see names.h. The hash covers the namespace.
@@ -104,12 +109,14 @@ class EntryRef {
 };
 
 struct IndexEntry {
+  uint64_t room() const { return room_of(space, size); }
+
   std::atomic<uint64_t> state;
   std::array<std::atomic<uint64_t>, 2> hash;
   std::atomic<NamespaceId> space;
   std::atomic<uint64_t> used;  // nanoseconds of the machine's monotonic clock
   std::atomic<uint64_t> size;
-  std::atomic<ValuePiece> piece;  // the first, unless the size is 0
+  std::atomic<ValuePiece> piece;  // the first, unless it takes no room
   std::atomic<EntryId> next;      // in its bucket, newest first; or in the list of unused entries
   std::atomic<LinkId> more;       // the other pieces
 };
@@ -180,7 +187,6 @@ struct IndexHeader {
   std::atomic<uint64_t> lacking_hints;  // a bit for each device that a set could not give one
   std::atomic<uint64_t> bequeaths;      // so a value that is erased here may be on its way to another host
   std::atomic<uint64_t> inherits;       // so one that is absent here may be on its way from another
-  std::atomic<uint64_t> eras_seen;      // their digest, once the keeper has acted on every fence before them
   // Hints, by which the keeper finds the entries that users have made invalid.
   alignas(64) std::array<std::atomic<uint64_t>, kMaxEntries / kChunkEntries / 64> erased;
   std::array<GetCounts, 64> gets;  // by core, so that readers share no cache line

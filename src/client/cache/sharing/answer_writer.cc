@@ -15,10 +15,12 @@ class AnswerWriter {
     for (uint32_t at = 0; at < keys.size(); ++at) {
       AnswerPart part{.key = at, .finding = Finding::kEnclosed};
       std::optional<Finding> finding;
-      for (int attempts = 0; attempts < kAttempts && !finding; ++attempts) finding = answer(keys[at], part);
+      size_t via = via_;
+      for (int attempts = 0; attempts < kAttempts && !finding; ++attempts)
+        finding = answer(keys[at], part, via);
       if (ask_.errand == Errand::kErase && (inherited || index_.header().bequeaths != 0)) finding.reset();
       part.finding = finding.value_or(Finding::kOutOfReach);
-      if (part.length == 0) letter_through(via_).parts.push_back(part);
+      if (part.length == 0) letter_through(via).parts.push_back(part);
     }
     return std::move(draft_);
   }
@@ -27,7 +29,7 @@ class AnswerWriter {
   using Places = absl::InlinedVector<std::pair<size_t, Range>, 2>;
 
   // Nothing if the value was replaced or evicted meanwhile.
-  std::optional<Finding> answer(const AskedKey& key, AnswerPart& part) {
+  std::optional<Finding> answer(const AskedKey& key, AnswerPart& part, size_t& via) {
     const std::optional<Location> value = index_.find({key.hash}, Duration::max());
     if (!value) return Finding::kAbsent;
     const IndexEntry& entry = index_.entry(value->entry.id());
@@ -43,6 +45,8 @@ class AnswerWriter {
       if (!place || (ask_.devices >> place->first & 1) == 0) return Finding::kOutOfReach;
       places.push_back(*place);
     }
+    via = places.at(0).first;  // which passes the answer on only while the value's era lasts
+    if (value->size == 0) places.clear();
     part.size = value->size;
     if (ask_.errand == Errand::kFind) return Finding::kThere;
     // A touch too, lest it land on the entry's next value.

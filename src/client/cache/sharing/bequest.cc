@@ -22,7 +22,7 @@ Bequest::Bequest(Lines& lines, const Index& index) : lines_(lines), index_(index
       by_use.emplace_back(index.last_use(id), EntryRef(id, word));
   });
   std::ranges::sort(by_use, std::greater());
-  for (const auto& [used, entry] : by_use) values_.push_back({entry});
+  for (const auto& [used, entry] : by_use) values_.push_back(entry);
   total_ = values_.size();
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
     if (head != lines.head()) heirs_[head];
@@ -58,7 +58,7 @@ void Bequest::make_offer(Candidate& heir) {
   for (uint64_t bytes = 0;
        heir.has_answered && !values_.empty() && bytes < kBatchBytes && heir.batch.size() < kMostAsked;
        values_.pop_front()) {
-    const EntryRef ref = values_.front().entry;
+    const EntryRef ref = values_.front();
     const IndexEntry& entry = index_.entry(ref.id());
     const Heirloom value{{entry.hash[0], entry.hash[1]},
                          entry.space,
@@ -67,7 +67,7 @@ void Bequest::make_offer(Candidate& heir) {
     if (const uint64_t word = entry.state; !ref.is_current(word) || !state::is_visible(word)) continue;
     append(heir.offer, bytes_of(value));
     bytes += value.size;
-    heir.batch.push_back({ref, value.size});
+    heir.batch.push_back(ref);
   }
 }
 
@@ -83,8 +83,8 @@ void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
       continue;
     }
     ++taken_;
-    index_.withdraw(heir.batch[place].entry);  // so its blocks go back, and the operator sees progress
-    took |= heir.batch[place].size > 0;
+    index_.withdraw(heir.batch[place]);  // so its blocks go back, and the operator sees progress
+    took = true;
   }
   if (took || std::ranges::all_of(declined, &Decline::for_room)) {
     heir = {.strikes = took ? 0 : heir.strikes + (declined.empty() ? 0 : 1)};

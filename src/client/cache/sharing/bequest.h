@@ -20,13 +20,9 @@ class Bequest {
   void take_receipt(const Delivery& receipt, ByteView declines);
 
  private:
-  struct Value {
-    EntryRef entry;
-    uint64_t size = 0;
-  };
   struct Candidate {
     uint64_t ticket = 0;  // of the batch that it has
-    std::vector<Value> batch;
+    std::vector<EntryRef> batch;
     Bytes offer;  // of that batch. It is repeated until it is answered
     Instant next_try{};
     bool has_answered = false;  // until then its batches are empty
@@ -38,7 +34,7 @@ class Bequest {
 
   Lines& lines_;
   const Index& index_;
-  std::deque<Value> values_;
+  std::deque<EntryRef> values_;
   std::map<Head, Candidate> heirs_;
   size_t total_ = 0;
   size_t taken_ = 0;

@@ -40,7 +40,6 @@ class Desk : private Lines::Reader {
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
       lines_.begin({kPatience, kPatience, [stop] { return stop.stop_requested(); }});
-      index_.header().eras_seen = lines_.digest_of_eras();
       note_eras(lines_.prompt().any() ? lines_.eras() : std::vector<uint64_t>());
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
@@ -96,14 +95,6 @@ class Desk : private Lines::Reader {
   void on_fresh_start(size_t device) override {
     std::erase_if(sent_, [device](const auto& sent) { return sent.second.device == device; });
     hints_.doubt(device);
-  }
-
-  // An empty value lies in no block, so it would outlive the fence, and the erasures that the host misses.
-  void on_fence() override {
-    index_.for_each_entry([this](EntryId id, uint64_t word) {
-      const IndexEntry& entry = index_.entry(id);
-      if (state::is_visible(word) && is_shared(entry.space) && entry.size == 0) index_.withdraw({id, word});
-    });
   }
 
   void answer(size_t via, const Delivery& ask, ByteView note) {

@@ -29,11 +29,6 @@ class Lines::Line : private Link::Observer {
     const bool is_same = credential_ && next && credential_->identity.same_tenancy(next->identity);
     if (!is_same || endpoint_ != ticket.endpoint) hang_up(0s);
     if (!is_same && all_.reader_ != nullptr) all_.reader_->on_fresh_start(device_);
-    const bool has_rejoined =
-        !is_same && credential_ && next && credential_->identity.device == next->identity.device;
-    if ((has_rejoined || ticket.obstacle == Status::kBanned) && all_.reader_ != nullptr)
-      all_.reader_->on_fence();
-    is_anchor_ &= is_same;
     credential_ = next;
     endpoint_ = ticket.endpoint;
     layout_ = Layout(ticket.blocks);
@@ -83,8 +78,6 @@ class Lines::Line : private Link::Observer {
   uint64_t era() const {
     return credential_ ? raw(credential_->identity.device) ^ raw(credential_->identity.incarnation) : 0;
   }
-  void anchor() { is_anchor_ = listening_; }
-  bool is_anchor() const { return is_anchor_; }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
   const Layout& layout() const { return layout_; }
@@ -140,7 +133,6 @@ class Lines::Line : private Link::Observer {
 
   void on_close(Status status, FenceCause /*cause*/) override {
     obstacle_ = status;
-    if (status == Status::kFenced && all_.reader_ != nullptr) all_.reader_->on_fence();
     const bool is_refused = status == Status::kDenied || status == Status::kBadRequest;
     hang_up(is_refused || status == Status::kFenced ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
   }
@@ -168,27 +160,20 @@ class Lines::Line : private Link::Observer {
   Instant dial_at_{};
   Status obstacle_ = Status::kBroken;
   bool listening_ = false;
-  bool is_anchor_ = false;
   bool in_letter_ = false;
 };
 
 Lines::Lines(Worker& worker, std::optional<unsigned> seat) : worker_(worker), seat_(seat) {}
 Lines::~Lines() = default;
 
-// An anchor is a device at which it has listened from the start, in one era. One that it reached later may
-// have been reached only after the others had forgotten it.
-bool Lines::has_anchor() const { return std::ranges::any_of(lines_, &Line::is_anchor); }
-
 void Lines::follow_grant() {
   granted_at_ = began_;
   if (!library::GrantReader::update(worker_, grant_)) return;
-  const bool had_anchor = has_anchor();
   for (size_t device = 0; device < grant_.devices.size(); ++device) {
     if (device == lines_.size()) lines_.push_back(std::make_unique<Line>(*this, device));
     lines_[device]->follow(grant_.devices[device]);
     in_pool_[device] = !grant_.devices[device].removed;
   }
-  if (had_anchor && !has_anchor() && reader_ != nullptr) reader_->on_fence();
 }
 
 void Lines::begin(Waits waits, bool needs_latest_grant) {
@@ -199,7 +184,6 @@ void Lines::begin(Waits waits, bool needs_latest_grant) {
   if (needs_latest_grant || began_ >= granted_at_ + kGrantLasts) follow_grant();
   for (const auto& line : lines_) line->tend(began_);
   wait([this] { return prompt().none(); });
-  if (!has_anchor()) std::ranges::for_each(lines_, &Line::anchor);
 }
 
 void Lines::end() {
@@ -225,20 +209,6 @@ std::vector<uint64_t> Lines::eras() const {
   std::vector<uint64_t> eras(lines_.size());
   std::ranges::transform(lines_, eras.begin(), &Line::era);
   return eras;
-}
-
-uint64_t Lines::digest_of_eras() const {
-  uint64_t digest = 0;
-  for (const auto& line : lines_) digest = digest * 0x9e3779b97f4a7c15 + line->era();
-  return digest;
-}
-
-bool Lines::await_same_eras(const std::atomic<uint64_t>& digest) {
-  for (; digest != digest_of_eras(); follow_grant()) {
-    if (interrupted_ || looked_at_ >= began_ + waits_.patience) return false;
-    turn(loop_.now() + kGrantLasts);
-  }
-  return true;
 }
 
 std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) const {

@@ -31,9 +31,6 @@ class Lines {
     virtual void on_break(size_t /*device*/) {}
     // No more will be read of any letter that was sent from here.
     virtual void on_fresh_start(size_t /*device*/) {}
-    // Some device has ended the host's incarnation, or none is left that knew it. It may be said more than
-    // once.
-    virtual void on_fence() {}
   };
   using Handler = std::function<void(const ReplyView&)>;
   struct Waits {
@@ -59,9 +56,6 @@ class Lines {
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
   std::vector<uint64_t> eras() const;  // of its credentials
-  uint64_t digest_of_eras() const;
-  // Follows the agent until the two are equal. False once the call has lasted for the patience.
-  bool await_same_eras(const std::atomic<uint64_t>& digest);
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.
@@ -82,13 +76,12 @@ class Lines {
   net::Loop& loop() { return loop_; }
   Worker& worker() const { return worker_; }
   const Waits& waits() const { return waits_; }
+  Duration patience() const;  // on these links
 
  private:
   class Line;
 
-  bool has_anchor() const;
   void follow_grant();
-  Duration patience() const;
   void turn(Instant until);
 
   Worker& worker_;

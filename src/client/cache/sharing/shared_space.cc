@@ -1,5 +1,7 @@
 #include "client/cache/sharing/shared_space.h"
 
+#include <ranges>
+
 #include "client/cache/call.h"
 #include "client/cache/parts.h"
 #include "client/cache/reading.h"
@@ -44,17 +46,10 @@ struct SharedSpace::Batch {
         hints(lines, sort_out(keys, hinted, patience)) {}
 
   std::span<const KeyHash> sort_out(Keys keys, Hinted hinted, Duration patience) {
-    // No device guards an empty value, and a keeper that lags may have missed a fence, and erasures after it.
-    bool keeper_lags = view.index && view.index->header().eras_seen != lines.digest_of_eras();
     for (size_t at = first; at < first + count; ++at) {
       const HashedKey name = names.shared(keys[at]);
-      auto found = hinted != Hinted::kAll && view.index ? view.index->find(name, patience) : std::nullopt;
-      if (found && found->size == 0 && keeper_lags && lines.await_same_eras(view.index->header().eras_seen)) {
-        keeper_lags = false;
-        found = view.index->find(name, patience);  // it may have dropped the value
-      }
-      if (found && (found->size > 0 || !keeper_lags)) {
-        here.emplace_back(at, std::move(*found));
+      if (hinted != Hinted::kAll && view.index && view.index->find(name, patience)) {
+        here.emplace_back(at, name);
       } else {
         elsewhere.push_back(at);
         hashes.push_back(name.hash);
@@ -83,7 +78,7 @@ struct SharedSpace::Batch {
   const KeyNames names;
   const size_t first;  // this and the other places are among the call's keys
   const size_t count;
-  std::vector<std::pair<size_t, Location>> here;
+  std::vector<std::pair<size_t, HashedKey>> here;
   std::vector<size_t> elsewhere;
   std::vector<KeyHash> hashes;  // this and the hints are of those elsewhere
   Hints hints;
@@ -170,7 +165,7 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
   const auto load_own = [&](Batch& batch) {
     take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
     std::vector<CacheGet*> own;
-    for (const auto& [at, location] : batch.here) own.push_back(&items[at]);
+    for (const auto& [at, name] : batch.here) own.push_back(&items[at]);
     load_values(host, batch.view, options_, batch.names, own);
   };
   std::vector<const CacheGet*> fetched;
@@ -189,23 +184,30 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
 
 std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {
   std::vector<std::optional<uint64_t>> sizes(keys.size());
-  in_batches(host, keys, Hinted::kThoseNotHere, [&](Batch& batch) {
-    for (const auto& [at, location] : batch.here) {
-      if (use) batch.view.index->touch(location.entry);
-      sizes[at] = location.size;
+  std::vector<std::optional<Location>> own;
+  const auto find_own = [&](Batch& batch) {
+    const auto names = std::views::values(batch.here);
+    own = find_loadable(host, batch.view, batch.lines.patience(), std::vector(names.begin(), names.end()));
+  };
+  const auto finish = [&](Batch& batch) {
+    for (size_t next = 0; const std::optional<Location>& location : own) {
+      const size_t at = batch.here[next++].first;
+      if (location && use) batch.view.index->touch(location->entry);
+      if (location) sizes[at] = location->size;
     }
     const std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
     for (size_t at = 0; at < found.size(); ++at) {
       if (found[at].finding == Finding::kThere) sizes[batch.elsewhere[at]] = found[at].size;
     }
-  });
+  };
+  in_batches(host, keys, Hinted::kThoseNotHere, finish, find_own);
   return sizes;
 }
 
 std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys keys) {
   std::vector<std::optional<unsigned>> heads(keys.size());
   in_batches(host, keys, Hinted::kThoseNotHere, [&](Batch& batch) {
-    for (const auto& [at, location] : batch.here) heads[at] = raw(batch.lines.head());
+    for (const auto& [at, name] : batch.here) heads[at] = raw(batch.lines.head());
     for (size_t at = 0; at < batch.elsewhere.size(); ++at) {
       const std::optional<Head> holder = batch.hints.holder(at);
       if (holder && holder != batch.lines.head() && !batch.board.shuns(*holder))

@@ -65,6 +65,28 @@ TEST_F(Lending, AValueOnADeviceThatTheAskerLacksKeepsItsHint) {
   EXPECT_EQ(answer(Errand::kGet, shared_name("k"), 0b10).letters.at(0).parts.at(0).finding, kOutOfReach);
 }
 
+TEST_F(Lending, EveryHitGoesThroughTheValuesOwnDevice) {
+  for (const uint64_t size : {0, 100}) {
+    ASSERT_TRUE(put(shared_name("k"), size));
+    for (const Errand errand : {Errand::kFind, Errand::kTouch, Errand::kGet}) {
+      const DraftLetter letter = answer(errand, shared_name("k"), 0b11, 1).letters.at(0);
+      EXPECT_EQ(std::tuple(letter.device, letter.parts.at(0).finding, letter.parts[0].size),
+                std::tuple(0U, errand == Errand::kGet ? kEnclosed : kThere, size));
+    }
+  }
+}
+
+TEST_F(Lending, AnEmptyValueHoldsABlockOnlyIfItIsShared) {
+  ASSERT_TRUE(put(name("k"), 0));
+  EXPECT_EQ(store->block_count(), 0);
+  ASSERT_TRUE(put(shared_name("k"), 0));
+  store->tend();
+  EXPECT_EQ(store->block_count(), 1);
+  EXPECT_TRUE(index->erase(shared_name("k")));
+  store->close();
+  EXPECT_EQ(std::tuple(store->block_count(), store->value_bytes()), std::tuple(0U, 0U));
+}
+
 TEST_F(Lending, AKeeperThatBequeathsErasesButPromisesNothing) {
   ASSERT_TRUE(put(shared_name("k"), 100));
   index->header().bequeaths = 1;

@@ -20,18 +20,18 @@ struct TestHolder : TestCache {
     return true;
   }
 
-  DraftAnswer answer(ByteView note) {
+  DraftAnswer answer(ByteView note, size_t via = 0) {
     const auto place_of = [](const PermitRun& run) {
       const Address address{run.permit.block * kBlockBytes + run.offset};
       return std::optional(std::pair(size_t{0}, Range{address, run.length, Word(run.permit.word)}));
     };
-    return write_answer(*index, store->loans(), place_of, 0, note);
+    return write_answer(*index, store->loans(), place_of, via, note);
   }
 
-  DraftAnswer answer(Errand errand, const HashedKey& name, uint64_t devices = 1) {
+  DraftAnswer answer(Errand errand, const HashedKey& name, uint64_t devices = 1, size_t via = 0) {
     Bytes note = copy_of(bytes_of(Ask{errand, devices}));
     append(note, bytes_of(AskedKey{name.hash, 0, UINT64_MAX}));
-    return answer(note);
+    return answer(note, via);
   }
 };
 
