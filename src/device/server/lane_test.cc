@@ -30,6 +30,23 @@ struct Slow : Echo {
   std::vector<unsigned> served;
 };
 
+// Gives the lane a new connection, on which that many loads wait. Returns its other end.
+Fd ask(Lane& lane, unsigned head, unsigned loads, uint64_t bytes) {
+  std::array<int, 2> ends{};
+  checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
+  Fd peer(ends[0]);
+  Bytes requests;
+  for (; loads > 0; --loads) {
+    append(requests, bytes_of(RequestHeader{.size = sizeof(Range), .op = Op::kLoad}));
+    append(requests, bytes_of(Range{Address{}, bytes}));
+  }
+  checked(write(ends[0], requests.data(), requests.size()), "write");
+  const Identity who{.head = Head{} + head, .role = Role::kWorker, .purpose = lane.purpose()};
+  lane.adopt({.pipe = std::make_unique<net::Pipe>(Fd(ends[1]), std::nullopt, std::nullopt),
+              .session = {.identity = who}});
+  return peer;
+}
+
 class Lanes {
  public:
   Lanes(const Limits& limits, unsigned transfers)
@@ -45,19 +62,8 @@ class Lanes {
 
   // A new connection asks for that many, and moves to a transfer lane.
   void load(unsigned head, unsigned pieces) {
-    std::array<int, 2> ends{};
-    checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
-    peers_.emplace_back(ends[0]);
-    Bytes requests;
-    for (unsigned piece = 0; piece < pieces; ++piece) {
-      append(requests, bytes_of(RequestHeader{.size = sizeof(Range), .op = Op::kLoad}));
-      append(requests, bytes_of(Range{Address{}, kPiece}));
-    }
-    checked(write(ends[0], requests.data(), requests.size()), "write");
-    const Identity who{.head = Head{} + head, .role = Role::kWorker, .purpose = Purpose::kBulk};
     Lane& small = *kin.small[0];
-    small.adopt({.pipe = std::make_unique<net::Pipe>(Fd(ends[1]), std::nullopt, std::nullopt),
-                 .session = {.identity = who}});
+    peers_.push_back(ask(small, head, pieces, kPiece));
     serve(small, 2);
     EXPECT_EQ(small.connections(), 0);
   }
@@ -111,6 +117,28 @@ TEST(LaneTest, ALaneThatHasHadNoCoreIsNotTakenForIdle) {
   std::this_thread::sleep_for(10ms);
   Lanes::serve(*lanes.kin.transfers[0], kHosts);
   EXPECT_EQ(lanes.kin.transfers[1]->connections(), kHosts / 2);
+}
+
+// Of one request from each host. Each turn takes a millisecond or more, of which it has a core for kCost.
+template <Duration::rep kCost>
+size_t served_in_one_round(Purpose purpose) {
+  Slow backend;
+  BufferBudget buffers({}, [] {});
+  std::vector<Fd> peers(kHosts);
+  Lane lane({}, purpose, buffers, nullptr, [](Instant, Instant) { return Duration(kCost); });
+  lane.start(backend, nullptr);
+  for (unsigned head = 0; head < kHosts; ++head) peers[head] = ask(lane, head, 1, 8);
+  Lanes::serve(lane, 1);
+  return backend.served.size();
+}
+
+TEST(LaneTest, ARoundOfClaimsThatLosesItsCoreStillServesAQuarterOfThoseThatWait) {
+  EXPECT_EQ(served_in_one_round<1>(Purpose::kClaims), kHosts / 4);
+}
+
+TEST(LaneTest, OtherRoundsEndOnTime) {
+  EXPECT_EQ(served_in_one_round<Duration(1h).count()>(Purpose::kClaims), 1);
+  EXPECT_EQ(served_in_one_round<1>(Purpose::kBulk), 1);
 }
 
 TEST(LaneTest, TimeWithoutACoreCostsNobody) {
