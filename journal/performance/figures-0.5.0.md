@@ -191,7 +191,7 @@ Other runs of the rows of 097fd1f1, three at bd2cf971 and then any at 7c04c0f9:
 | `half-reboot`'s, ms | 12.9; 485†; 18.6† |
 
 **The worst result is that of `inserts/overload`.** In the first run the cores just served the 150,000 inserts a second. In the others they served 90,000 to 143,000, the held share fell by about two points a second,
-and it went on falling after the load had eased. Every promise that the benchmark checks held. [Earlier runs](../the-onset-of-overload.md) on 12 cores had kept 93%. The cause is not known.
+and it went on falling after the load had eased. Every promise that the benchmark checks held. [Earlier runs](../the-onset-of-overload.md) on 12 cores had kept 93%. [The cause](../bugs/a-crowded-lane-only-looked.md) was found and mended later, and that page has newer runs.
 
 It then ran in turn with 0.4.0, undisturbed, by `taskset -c 0-11 tenure-bench --server-cores 3 --reserve auto`. **The collapse while a pool fills is rarer, but not gone.** 0.4.0's holdings grew again after the overload, and the new code's did not.
 
