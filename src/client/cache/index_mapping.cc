@@ -1,6 +1,7 @@
 #include "client/cache/index_mapping.h"
 
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 namespace tenure::cache {
 
@@ -23,7 +24,8 @@ void on_bus_error(int number, siginfo_t* info, void* context) {
     if (file == nullptr || info->si_addr < file || info->si_addr >= reinterpret_cast<char*>(file) + size)
       continue;
     constexpr int kFlags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-    if (mmap(file, size, PROT_READ | PROT_WRITE, kFlags, -1, 0) == file) return;
+    // Not by mmap(), which a sanitizer or a profiler may wrap in a lock that this thread holds.
+    if (syscall(SYS_mmap, file, size, PROT_READ | PROT_WRITE, kFlags, -1, off_t{0}) != -1) return;
   }
   if ((earlier_action.sa_flags & SA_SIGINFO) != 0) return earlier_action.sa_sigaction(number, info, context);
   sigaction(number, &earlier_action, nullptr);
