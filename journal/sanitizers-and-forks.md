@@ -19,3 +19,6 @@ In a fork storm three threads allocate and free without a pause, while a fourth 
 **What is left.** The two of those four children that a debugger saw waited for the spin lock of ASan's quarantine, which 15 does not take either. Another thread must hold it at the fork, which it does for an instant for each megabyte that it frees. Only giving up the quarantine, and so the detection of use after free, would end that.
 
 15 checks for use after return by default, with a second stack for each thread. That stays off, as it was.
+
+**The new TSan hung a keeper whose index was cut to nothing.** It holds a lock during an atomic operation, and the handler of the resulting SIGBUS loaded an atomic in turn. That file is now compiled without TSan, and the handler maps by the bare system call.
+A first trial of the whole suite had missed this, since Python still loaded the old run time there.

@@ -9,7 +9,8 @@
 - **The checks were wrong too,** since they never allowed for steady demand. They now do, as documented, and seed 61's history still fails.
 - **Seed 63** failed again. Each of its four bursts of such refusals had a rival that would be steady but for pauses of 0.34 to 0.51 s. So had the one burst of seed 62. The tapes do not have the flags, so that is inferred. Seed 64's tapes were not kept.
 
-**The fix, not applied.** It compiles, and nothing has run with it. It changes the simulation's traces, so the usual seeds and the planted bugs must run first.
+**The fix, not applied.** With it that test, the usual seeds and the planted bugs pass. But `ListenersThatEvictWhenRefusedAreSeldomRefusedWithRoomThoughFewHostsShareIt` fails:
+125 claims are refused with room while a host joins, where it allows 124. Whether that is the fix's cost or only another trace is not known. No history has run with it.
 
 ```diff
 --- a/src/client/worker/back/demand.cc
