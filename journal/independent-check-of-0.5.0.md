@@ -4,6 +4,7 @@ A tester who wrote none of the code ran the unchanged programs as separate proce
 Clients recorded every call, and each 8-byte word named its write and its place. A checker that shares nothing with the project's own judged the records. It caught all 11 violations that were planted in one.
 
 The check found five bugs. **Its repeat at `0982cfd7`, after the last fix, broke no promise.** Two of the five have a remainder, given below.
+**[A second repeat](#the-second-repeat), at `9d37abc9`, broke none in its recorded runs, but showed a sixth bug, which is open.**
 
 ## The promises
 
@@ -85,3 +86,75 @@ The C and C++ interfaces except through Python, the plug-ins, the promises of ex
 - By reading, a few paused readers of huge batches could use up a holder's 8 MiB of letters, and others would miss for 10 s.
 - A host whose shared values are all empty holds no block, so its drain passes none on.
 - Two of 24 shared gets of 200 MiB missed while a device's drain moved them. The values stayed.
+
+## The second repeat
+
+Another tester, who wrote none of the code either, read the changes to code and tests from `a669f651` to `9d37abc9`, and ran the same scripts and seeds twice, on three cores that other work shared.
+
+| | At `134c8b53`, at idle priority | At `9d37abc9` |
+|---|---|---|
+| Recorded runs; their faults | 5; 291 | 5; 317 |
+| Claims | 4,792 | 8,927 |
+| Reads and writes; those refused as `busy` | 63,015; 10,862 | 127,839; 21,999 |
+| GiB that claims moved | 90 | 233 |
+| Keys in calls to the cache; hits on another host's value | 181,200; 10,809 | 474,681; 29,405 |
+| Commands in the run on policy | 44 | 44 |
+| Rounds of faults on cached values; those that lost any | 18; 0 | 18; 0 |
+| Violations in the records | 0 | 0 |
+| Calls that ended over a second after their timeout | 3 | 0 |
+
+At `9d37abc9`, no script of an earlier find showed its bug. At idle priority two of them counted only 376 and 598 of 600 values after a drain.
+That and the late calls were probably starvation, but this is not confirmed. Those scripts count single gets from another host: 21 more runs found all 600, and pausing the holder for 0.3 s gave such counts with every value still there.
+
+### Its finds
+
+- **A shared `delete` can return `False` and leave the value, which then goes on hitting on every member. Open.**
+  - *Steps.* Device 0 of two is drained. A keeper cannot open new connections to device 1 when its host first shares. A set with a timeout of 6 s lands there; with the default it fails. The keeper is paused, device 0 loses its memory, and another host deletes.
+  - *Count.* 5 runs of 5. With the connections let through, `delete` rightly returned `None` in 5 of 5.
+  - *Cause.* Once it listens at any device, the lender notes the era of every device for which it has a credential. So `Lender::answers_for` admits a value on a device whose roll lacks the keeper. The model assumes that this cannot be. The author of `624d5640` had the lead from reading.
+  - *Likely fix, not tried.* Note an era only once the keeper has listened in it.
+- On a holder that has yet to hear that its device lost its memory, `get_into` of a deleted value into too small a buffer raises `ValueError` with the value's size, where it should miss. It did in 2 runs of 2. No byte of the value is returned. Open.
+
+### Changes to the product
+
+| Commit | On separate processes |
+|---|---|
+| `ba1c6967` | Under 24 pauses of devices, refusals for a quota that took over a second went from 18 of 5,059 to none of 5,737. The quota held |
+| `8b2b686e` | A newcomer beside a cache that had paused went from none of 400 blocks to 200. Beside one with a quota of 20, the cache kept 379 |
+| `624d5640`, which replaces `cfb1bfe0` | No deleted empty value was found in 31,826 rounds of `get`, `exists` and `touch`, over 40 fences. 5,000 empty values outlived a keeper's restart and three drains. **It costs:** `exists` missed a host's own value 17 times under stalls of 0.2 s, and never before |
+| `ed62d79f` | **It costs:** with a device dead, `connect` and a forked child's first get take 0.5 to 0.6 s, not 0.2 to 0.3 |
+| `eb2781fc` | Drains at a quota kept 55 to 59 of 64 values, and 54 to 63 before, in three runs each. No gain showed. A drain with no room takes 2 s longer |
+| `64dc4e12`, `bef3a575` | 1,065 forks amid stripes and 16 failed takeovers did no harm. Neither script was shown to meet the old bug |
+| `6be114b5`, `acd42737`, `c6571175`, `0c31fe87`, `fa10463c` | Read, with no objection, and with no script of their own |
+| `5783bfa7` | The review passed it, wrongly. The simulation failed it, and `dfb4d73d` took it back |
+
+A pool of 0.4.0 was upgraded under three of its own workers, and then had a draining device paused. It kept every claim, its quota and its ban.
+
+### Its verdicts on changed checks
+
+These come from reading. No old bug was put back to see its test fail. All are accepted.
+
+| Commit | How it is **looser** |
+|---|---|
+| `70480fcd` | Any daemon's thread that waits in the kernel, even for its own sync, stops a history's clocks. On a crowded machine, stalls excused 9 to 48% of five histories. `a90a8db7` mended a race that the review found |
+| `a850645d`, `7507c6c2` | `who` may give up after a stall, and a page of metrics may be older after a second pause |
+| `ea058b8c`, `fa161ca0` | More refusals at the brim are excused, each by a documented rule |
+| `fe2e8f3b` | The benchmark leaves to the audit the writes between a fence and its next reading |
+| `d37ad7c2` | Ratios of time gave way to their known causes, so a new cause of slowness would pass |
+| `354cac1b`, `45cda915` | A maximum stands for a median, and the best sample of a full pool for the last. A unit test replaces the first |
+| `b06b1c36` | Three assertions are left out under ThreadSanitizer. The other builds keep them |
+| `61c0d605`, `7f18c854` | An insert may be refused after 0.4 s, or while a victim is late |
+| `40b37bad` | Processes hardly judge the order of offers across devices any more, nor an accept's 200 ms. Unit tests do. An accept with no time may fail 9 times of 20, after 90 ms |
+| `5afc749a` | Slow refusals within a quota are excused, and 200 claims may wait for a move, not 50. **Two tests excused any number,** which `d29e6241` bounded. A test of reserves tries until it succeeds |
+| `22ca9cdf`, `8e7ccef4`, `3a6e7608`, `cc577158` | Rejections as `replaced` are not counted. In the first, the last blocks may come late, and a cut is judged from 2 s, not 0.5 |
+| `c6ac97f5`, `d8d04bd2` | A drain may change its device at under a quarter of the blocks, where it could at none. The test of prompts no longer covers growth |
+| `3d366166` | A neighbour must reach two fifths of the capacity, not half |
+| `ee901caf` | Times in the log are judged less, but only after a measured step of the clock |
+| `8be33344`, `8537efbc`, `fb374ad9`, `2d1a68f1`, `d105dfb9`, `dff1f25f`, `bc13e054`, `1b8df7b4` | Only in time: timeouts are longer, and assertions and claims wait |
+
+As strict about what each tests: `beaff03e`, `6ee861b9`, `edbb05bf`, `1f0f886e`, `223299e3`, `c9e97b05`, `4e880e63`, `42e990aa`, `ff196f74` and `ea38347c`. Since `fa10463c`, ThreadSanitizer does not see `index_mapping.cc`.
+
+### Its leads
+
+- By reading, `exists` asks only the first device of a value that lies on two. It said `True` of one whose other half was lost, while the keeper was paused.
+- The earlier leads were not tried, but for the one on empty values, which `624d5640` settles.
