@@ -4,7 +4,7 @@ A tester who wrote none of the code ran the unchanged programs as separate proce
 Clients recorded every call, and each 8-byte word named its write and its place. A checker that shares nothing with the project's own judged the records. It caught all 11 violations that were planted in one.
 
 The check found five bugs. **Its repeat at `0982cfd7`, after the last fix, broke no promise.** Two of the five have a remainder, given below.
-**[A second repeat](#the-second-repeat), at `9d37abc9`, broke none in its recorded runs, but showed a sixth bug, which is open.**
+**[A second repeat](#the-second-repeat), at `9d37abc9`, broke none in its recorded runs, but showed two more bugs, which are now mended.**
 
 ## The promises
 
@@ -108,12 +108,12 @@ That and the late calls were probably starvation, but this is not confirmed. Tho
 
 ### Its finds
 
-- **A shared `delete` can return `False` and leave the value, which then goes on hitting on every member. Open.**
+- **A shared `delete` can return `False` and leave the value, which then goes on hitting on every member.**
   - *Steps.* Device 0 of two is drained. A keeper cannot open new connections to device 1 when its host first shares. A set with a timeout of 6 s lands there; with the default it fails. The keeper is paused, device 0 loses its memory, and another host deletes.
   - *Count.* 5 runs of 5. With the connections let through, `delete` rightly returned `None` in 5 of 5.
   - *Cause.* Once it listens at any device, the lender notes the era of every device for which it has a credential. So `Lender::answers_for` admits a value on a device whose roll lacks the keeper. The model assumes that this cannot be. The author of `624d5640` had the lead from reading.
-  - *Likely fix, not tried.* Note an era only once the keeper has listened in it.
-- On a holder that has yet to hear that its device lost its memory, `get_into` of a deleted value into too small a buffer raises `ValueError` with the value's size, where it should miss. It did in 2 runs of 2. No byte of the value is returned. Open.
+  - [*Mended,*](bugs/a-shared-delete-trusts-a-missing-hint.md#two-more-from-the-independent-check) as is the next.
+- On a holder that has yet to hear that its device lost its memory, `get_into` of a deleted value into too small a buffer raises `ValueError` with the value's size, where it should miss. It did in 2 runs of 2. No byte of the value is returned.
 
 ### Changes to the product
 

@@ -57,4 +57,12 @@ On a busy machine, over shared memory, `exists` of one own value took 7, 6 and 8
 
 **What lost:** a fresh answer from one of the keeper's anchors. It would have been one more patch, and left the lookups as they were.
 
-**Still assumed,** by the model too: a keeper that can reserve room on a device also listens there. The code only ensures that it has tried, and tries again within 50 ms.
+## Two more, from the independent check
+
+| What it showed | Cause | Fix |
+|---|---|---|
+| A delete returned `False`, and the value went on hitting | The model assumes that a keeper listens wherever it reserves room. The code only ensured that it had tried | It must have listened at that device in that era. Until then a set that would land there fails |
+| `get_into` gave a deleted value's size, as an error, if its buffer was too small | That answer loads nothing, so no device took part | Such a size is confirmed as a lookup's is |
+
+**Still assumed,** by the model too, and only read: a new keeper listens at each device before it accepts its predecessor's blocks there. The code ensures that for one device, and tries the others for a second.
+Dropping the other devices' values would close that, but then a keeper's restart during a device's would lose them.

@@ -10,9 +10,10 @@ import pytest
 from faults import dead, paused
 from harness import wait_until, watch
 from keepers import keeper_paused, restart_keeper, stop_keeper
-from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members
+from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
 from snapshots import lost_past
 from values import KIB, MIB, value_of
+from wiretap import LETTERS, Wiretap
 
 SIZE = 40 * MIB  # far more than a connection's buffers hold, on each of two devices
 
@@ -151,7 +152,19 @@ def test_no_call_finds_a_deleted_value_whose_keeper_had_only_one_device(members,
         wait_until(lambda: asker.delete("key") is False)
         wait_until(lambda: holder.where_many(["key"]) == [0])  # so it has a device, and has not heard
         assert not holder.exists("key") and not holder.touch("key")
-        assert holder.get_into("key", bytearray(8)) is None
+        assert [holder.get_into("key", bytearray(room)) for room in (8, 2)] == [None, None]
+
+
+def test_no_value_is_set_on_a_device_that_would_not_send_deletes_to_its_keeper(configure, open_cache):
+    cluster = configure(hosts=2, devices=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster, 1)) as tap:
+        start_sharing(cluster).tenure("device", "drain", 0)
+        asker = open_cache(cluster, 1, shared=True)
+        assert open_cache(cluster).set("private", b"value")
+        with tap.condition("no requests", "worker", 0, LETTERS):
+            holder = open_cache(cluster, shared=True, timeout=6)
+            assert not any(holder.set("key", b"value") for _ in range(3))
+        shares_again(holder, asker)
 
 
 def test_a_former_member_holds_up_deletes_until_its_next_keeper_drops_its_values(members, holder, asker):

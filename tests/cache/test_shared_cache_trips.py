@@ -8,7 +8,7 @@ import wiretap
 from harness import wait_until
 from values import value_of
 
-LETTERS, LOAD, LETTER = 4, 1, 16  # a purpose and two ops, as in docs/formats/wire.md
+LOAD, LETTER = 1, 16  # two ops, as in docs/formats/wire.md
 KEYS = [f"key-{number}" for number in range(256)]
 
 
@@ -21,7 +21,7 @@ def tapped(configure, monkeypatch):
     taps, sent, forward = [wiretap.Wiretap(cluster, device) for device in range(3)], [], wiretap.Link._forward
 
     def count(link, frame):
-        if link.purpose == LETTERS and frame[4] in (LOAD, LETTER):
+        if link.purpose == wiretap.LETTERS and frame[4] in (LOAD, LETTER):
             sent.append((taps.index(link.tap), link.head, frame[4]))
         forward(link, frame)
 

@@ -9,6 +9,7 @@ import time
 
 HELLO, PROOF = 88, 32 + 112  # with its greeting
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
+LETTERS = 4  # a link's purpose
 OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5, "sweep": 13}
 
 
@@ -146,16 +147,15 @@ class Wiretap:
         return None
 
     @contextlib.contextmanager
-    def condition(self, kind, role, head=None):
+    def condition(self, kind, role, head=None, purpose=None):
         """Of "no requests", "no replies" and "slow". What was held up is delivered afterwards."""
-        self.conditions = [(kind, role, head)]
+        self.conditions = [(kind, role, head, purpose)]
         yield
         self.conditions = []
 
     def suffers(self, link, kind):
-        return any(
-            entry in self.conditions for entry in [(kind, link.role, None), (kind, link.role, link.head)]
-        )
+        parties = [(None, None), (link.head, None), (link.head, link.purpose)]
+        return any((kind, link.role, *party) in self.conditions for party in parties)
 
     def reset(self, role):
         for link in self.links:

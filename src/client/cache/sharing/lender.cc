@@ -40,7 +40,7 @@ class Desk : private Lines::Reader {
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
       lines_.begin({kPatience, kPatience, [stop] { return stop.stop_requested(); }});
-      note_eras(lines_.prompt().any() ? lines_.eras() : std::vector<uint64_t>());
+      note_eras(lines_.prompt().any() ? lines_.enrolled_eras() : std::vector<uint64_t>());
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
         for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});

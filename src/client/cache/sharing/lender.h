@@ -18,8 +18,8 @@ class Lender {
 
   // It does nothing if the process is at its limit of threads.
   void start();
-  // Whether it listens, and has tried each of the value's devices in that era. Until then, other hosts might
-  // neither get the value nor erase it.
+  // Whether it listens, and has done so at each of the value's devices in that era. Until then, other hosts
+  // might neither get the value nor erase it.
   bool answers_for(const Location& value) const;
   bool has_started() const { return thread_.joinable(); }
   // REQUIRES: no more room will be reserved, since its letters may outlive it.

@@ -40,7 +40,11 @@ class Lines::Line : private Link::Observer {
     if (link_ || !credential_ || now < dial_at_) return;
     quiet_since_ = now;
     link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
-    awaited_.push_back({this, [this](const ReplyView& reply) { listening_ = reply.status == Status::kOk; }});
+    const auto on_listen = [this](const ReplyView& reply) {
+      listening_ = reply.status == Status::kOk;
+      if (listening_) enrolled_era_ = era();
+    };
+    awaited_.push_back({this, on_listen});
   }
 
   void drop_letter() {
@@ -78,6 +82,7 @@ class Lines::Line : private Link::Observer {
   uint64_t era() const {
     return credential_ ? raw(credential_->identity.device) ^ raw(credential_->identity.incarnation) : 0;
   }
+  std::optional<uint64_t> enrolled_era() const { return enrolled_era_; }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
   const Layout& layout() const { return layout_; }
@@ -152,6 +157,7 @@ class Lines::Line : private Link::Observer {
   const size_t device_;
   Endpoint endpoint_;
   std::optional<Credential> credential_;
+  std::optional<uint64_t> enrolled_era_;
   Layout layout_;
   std::unique_ptr<Link> link_;
   std::deque<Awaited> awaited_;
@@ -205,9 +211,11 @@ uint64_t Lines::pool_bytes() const {
              : (grant_.devices.back().first_block + grant_.devices.back().blocks) * kBlockBytes;
 }
 
-std::vector<uint64_t> Lines::eras() const {
-  std::vector<uint64_t> eras(lines_.size());
-  std::ranges::transform(lines_, eras.begin(), &Line::era);
+std::vector<uint64_t> Lines::enrolled_eras() const {
+  std::vector<uint64_t> eras;
+  for (const auto& line : lines_) {
+    if (const std::optional<uint64_t> era = line->enrolled_era()) eras.push_back(*era);
+  }
   return eras;
 }
 

@@ -55,7 +55,7 @@ class Lines {
   DeviceSet prompt() const;  // where it listens, and no reply is overdue
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
-  std::vector<uint64_t> eras() const;  // of its credentials
+  std::vector<uint64_t> enrolled_eras() const;  // the last in which it has listened, of each device
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.

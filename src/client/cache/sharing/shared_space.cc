@@ -58,6 +58,21 @@ struct SharedSpace::Batch {
     return hashes;
   }
 
+  // No device took part in finding the size of a value that does not fit its buffer.
+  void confirm_misfits(HostAccess& host, std::span<CacheGet> items) const {
+    std::vector<CacheGet*> misfits;
+    std::vector<HashedKey> keys;
+    for (const auto& [at, name] : here) {
+      if (!items[at].size || items[at].loaded) continue;
+      misfits.push_back(&items[at]);
+      keys.push_back(name);
+    }
+    for (size_t next = 0; const auto& location : find_loadable(host, view, lines.waits().timeout, keys)) {
+      std::optional<uint64_t>& size = misfits[next++]->size;
+      if (!location) size.reset();
+    }
+  }
+
   // In the order of `elsewhere`. `items` are the call's, if it is a get.
   std::vector<Sought> ask_holders(Errand errand, std::span<CacheGet> items = {}) {
     std::vector<Sought> sought(hashes.size());
@@ -167,6 +182,7 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
     std::vector<CacheGet*> own;
     for (const auto& [at, name] : batch.here) own.push_back(&items[at]);
     load_values(host, batch.view, options_, batch.names, own);
+    batch.confirm_misfits(host, items);
   };
   std::vector<const CacheGet*> fetched;
   const auto load_others = [&](Batch& batch) {
