@@ -5,6 +5,7 @@ Clients recorded every call, and each 8-byte word named its write and its place.
 
 The check found five bugs. **Its repeat at `0982cfd7`, after the last fix, broke no promise.** Two of the five have a remainder, given below.
 **[A second repeat](#the-second-repeat), at `9d37abc9`, broke none in its recorded runs, but showed two more bugs, which are now mended.**
+[A third](#the-third-repeat), at `15a72107`, the last fix, found no loss and no wrong answer. That fix has a cost, which is open.
 
 ## The promises
 
@@ -158,3 +159,24 @@ As strict about what each tests: `beaff03e`, `6ee861b9`, `edbb05bf`, `1f0f886e`,
 
 - By reading, `exists` asks only the first device of a value that lies on two. It said `True` of one whose other half was lost, while the keeper was paused.
 - The earlier leads were not tried, but for the one on empty values, which `624d5640` settles.
+
+## The third repeat
+
+A third tester, who wrote none of the code, read `15a72107` and ran the same scripts and seeds once on it, on three cores that other work shared.
+Five recorded runs had 322 faults, 6,330 claims, 87,222 reads and writes, and 289,041 keys in calls to the cache. **They showed no violation.** Nor did 44 commands on policy or 18 rounds of faults on cached values, and the earlier finds' scripts showed only the known remainder of a drain.
+
+| Tried | Result |
+|---|---|
+| The second repeat's two finds, three runs each | Neither showed. At `9d37abc9` they did in 3 and in 2 |
+| The commit's tests | Accepted, as stricter. Both fail on `9d37abc9`, each by its bug |
+| Shared sets after devices were restarted, wiped, added and removed, and after fences, over both transports | They worked again within 0.7 s, and one that needs every device within 3 s more |
+| Shared sets after a keeper's restart or a fence, with one device dead, paused or cut off | As before |
+| Buffers that do not fit: at the edges, in batches, and in 709 rounds amid sets and drains | Every answer was right |
+
+**It costs, and this is open:** while one device of two lets no keeper listen, because it is still of 0.4.0 or its `cluster.toml` lacks `share_cache`, every shared set of a host can fail.
+The keeper chooses room there again and again, and logs no warning. In 3 runs of 3 with device 0 refusing, none of 16 sets was stored, and each took 0.5 s. With device 1 refusing, sets failed only in a full cache.
+At `9d37abc9` all 16 were stored, but another host hit only 2 to 4. Sets work again once the device is mended. A likely fix, not tried, is to avoid such a device as a silent one is avoided.
+
+Python's `get` of a host's own shared value of over 448 bytes now makes one more load, since its first buffer does not fit. For 4 KiB it took 111 to 123 µs, and 87 to 115 before, in three alternating runs on busy cores.
+
+The known issue that this commit adds, of a keeper that restarts while a device is away, was not tried.
