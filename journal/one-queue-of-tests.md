@@ -34,3 +34,6 @@ In one sample, over half of that CPU was Python's own, which runs on the sanitiz
 
 The unit tests and those that compile now come first. Then all builds' batches run shuffled, each in its own session, with 20 workers on all 32 cores, which are about 62% busy. **All of CI now takes 31 minutes with warm caches, twice the target.**
 The three changes were not timed apart, and they did not end the rare failures. Most of those had [causes of their own](bugs/tests-that-failed-by-chance.md).
+
+**Linking the sanitized programs at a fixed address** spares ASan's `tenure` three million relocations. Its start went from 173-207 ms of CPU to 104-134 ms, in three alternating runs. With that and [newer run times](sanitizers-and-forks.md), CI takes 28 minutes.
+Fifteen are out of reach by scheduling alone: the sanitized tests on real processes took 14 minutes with 26 workers on crowded cores, and the unit tests and the simulation take eight more.
