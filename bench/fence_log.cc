@@ -55,7 +55,7 @@ void FenceLog::observe(DeviceIndex device, const control::Heads& heads, Instant 
     }
     Fenced& last = fences_[places.back()];
     if (last.record.fenced_at != record.fenced_at) continue;
-    last.record = record;
+    last.record.lost = record.lost;  // the cause may already be the next fence's
     if (record.stale != 0 || (record.lost != 0 && record.cleared_at < record.fenced_at)) continue;
     for (auto place = places.rbegin(); place != places.rend() && !fences_[*place].swept_at; ++place) {
       Fenced& fence = fences_[*place];

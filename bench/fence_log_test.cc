@@ -70,6 +70,12 @@ TEST_F(Fences, ARebootExplainsOneLateAttachAndNoMore) {
   EXPECT_TRUE(fences.at(1).healthy);
 }
 
+TEST_F(Fences, OneKeepsItsCauseThoughAReadingMeetsTheNextHalfWritten) {
+  show(0, 1, 1s, 2s, FenceCause::kBan);
+  show(0, 2, 1s, 2s, FenceCause::kReattached);
+  EXPECT_EQ(only_fence({}).cause, FenceCause::kBan);
+}
+
 TEST_F(Fences, TenSecondsAreCountedWhileTheDeviceIsUp) {
   show(0, 1, 1s, std::nullopt);
   EXPECT_TRUE(only_fence({}).overdue);

@@ -29,3 +29,6 @@ Several were the product's, among them [a double free](bugs/forked-child-freed-a
 The last run's holds are shorter than any before, so it is no like-for-like comparison.
 
 **A wait that usually takes a second, and once takes thirty, is stuck and not slow.** One such timeout was first widened. Repeating a like test 400 times then showed that managers had stopped asking a cache to pay its debt.
+
+**One was missed by all of these.** Of three full runs afterwards, the first failed only for fixed causes, the second passed, and the third failed `test_faults_on_hosts` under TSan: the benchmark reported no ban.
+A device writes a fence's cause before its barrier, and its time after. A reading in between gave the earlier fence the later one's cause. That is inferred from the code and the logs, and a unit test plays it. The benchmark now keeps the cause that it first read.
