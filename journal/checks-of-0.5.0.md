@@ -1,7 +1,7 @@
 # The checks of 0.5.0
 
 A model ran these, on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
-No run lost a claim, a byte or a ban, or read a wrong byte. **Eight long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
+No run lost a claim, a byte or a ban, or read a wrong byte. **Nine long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
 
 | Commit | What the product had gained |
 |---|---|
@@ -29,6 +29,9 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Eight long histori
 | The last 6 | `7c04c0f9` | 5 passed |
 | All 36 again, 16 at a time, stopped after ten minutes | `097fd1f1` | 18 passed, and 17 had not ended. **Seed 61 broke `full-means-full` and `last-blocks-granted`,** which 63 and 64 had broken. It is [an open bug](bugs/a-pause-does-not-end-steady-demand.md) |
 | 15 of the 36, three at a time, with [mended checks](bugs/chance-failures-of-histories.md) | `a669f651` | 12 passed, among them seeds 21, 25, 61, 64 and 113. **Seeds 62 and 63 failed** with the signs of that bug, and 63 also showed two faults of the check. **Seed 81** never judged `values-outlive-the-keeper`, which was not traced |
+| All 36, six at a time, stopped after 25 minutes | `15a72107` | 23 passed, and 12 had not ended or begun. **Seed 64 broke `full-means-full`,** which was not traced |
+| Seeds 1 to 200,000 | `9d37abc9` | None failed |
+| The long tests of `tests/faults` and of upgrades | `15a72107` | All 49 passed |
 | `soak.toml`, for 30 minutes at 8,000 operations/s for 200,000 | `124d61e3` | **Failed:** 4 of 408 fences broke promise 4. Its 43 million records had no other violation, leak or healthy host fenced |
 | `soak-full.toml` with reserves, for 30 minutes at 3,000 inserts/s for 100,000 | `124d61e3` | **Failed:** 15 of 403 fences broke promise 4. Its 34 million records had nothing else |
 | Both soaks again, for 30 minutes at those rates | `097fd1f1` | Both passed, with 424 and 422 fences, and 47 and 36 million records. Fence to free took at most 8.2 and 5.6 s |
