@@ -11,7 +11,7 @@ export PATH := $(PATH):$(CURDIR)/.tools/bin
 export CCACHE_BASEDIR := $(CURDIR)
 
 cmake_release :=
-cmake_narrow := -DTENURE_NARROW=ON
+cmake_narrow := -DTENURE_NARROW=ON "-DCMAKE_CXX_FLAGS=-fsanitize=vptr -fno-sanitize-recover=all"
 sanitized := -DCMAKE_BUILD_TYPE=Checked "-DCMAKE_BUILD_RPATH=$(CURDIR)/.tools/lib"
 cmake_asan := $(sanitized) -DTENURE_SANITIZE=address,undefined
 cmake_tsan := $(sanitized) -DTENURE_SANITIZE=thread
@@ -22,7 +22,7 @@ endif
 BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
 
 export PYTHON
-export ASAN_OPTIONS := detect_stack_use_after_return=0
+export ASAN_OPTIONS := detect_stack_use_after_return=0:handle_sigill=1
 export UBSAN_OPTIONS := print_stacktrace=1
 
 run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','\'',$(PYTEST_ARGS))' $(FLAVORS)

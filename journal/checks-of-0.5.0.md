@@ -1,7 +1,7 @@
 # The checks of 0.5.0
 
-A model ran these, on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
-No run lost a claim, a byte or a ban, or read a wrong byte. **Nine long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
+A model ran these, most on two to six cores of a crowded machine or on its idle time, so none is a measure of speed. Of the product, it wrote only the fixes for what they found.
+No run lost a claim, a byte or a ban, or read a wrong byte. **Ten long histories and one seed failed, and so did both soaks at their first try,** for the causes below.
 
 | Commit | What the product had gained |
 |---|---|
@@ -11,7 +11,18 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Nine long historie
 | `e6035c93` | Five more: the lanes' turns, crumbs, and three for the shared cache |
 | `097fd1f1` | [The fix for inserts](bugs/a-late-device-that-answers-refuses-inserts.md), which these checks found |
 
-## The long runs
+## The last pass
+
+The final product is `d046b547`. Since `fd12ad42` it has gained [a lower limit on managers' patience](bugs/a-starved-device-is-swept-late.md), and a fix for drains beside a device that refuses a keeper.
+
+| Check | Commit | Result |
+|---|---|---|
+| `soak.toml`, for 30 minutes at its full rate, beside the other soak | `fd12ad42` | Every promise held, with 191,000 operations/s, 424 fences and 1,398 million records. Fence to free took at most 3.3 s. Claim p99 was 17 ms, but **10 s in the middle phase,** which was not traced. 32,783 calls went unanswered, and 0.45% of claims were refused with room |
+| `soak-full.toml` with reserves, likewise | `fd12ad42` | Every promise held, with 97,000 inserts/s, 422 fences and 763 million records. Fence to free took at most 3.3 s, and take p99 was 1.8 ms |
+| The long models | `e8c4c292` | All 32 cases passed |
+| The 228 lighter scripts of earlier bugs | `fd12ad42` | 227 passed. `offer_bodies_escape_the_budget` failed, as it does [with its old handshake](#the-scripts-of-earlier-bugs) |
+
+## The earlier long runs
 
 | Check | Commit | Result |
 |---|---|---|
@@ -27,9 +38,11 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Nine long historie
 | The long history, 17 of its 36 clusters | `67a66f49`, `45cfc769` | They passed, and were not run again |
 | 13 others | `124d61e3` | 9 passed |
 | The last 6 | `7c04c0f9` | 5 passed |
-| All 36 again, 16 at a time, stopped after ten minutes | `097fd1f1` | 18 passed, and 17 had not ended. **Seed 61 broke `full-means-full` and `last-blocks-granted`,** which 63 and 64 had broken. It is [an open bug](bugs/a-pause-does-not-end-steady-demand.md) |
-| 15 of the 36, three at a time, with [mended checks](bugs/chance-failures-of-histories.md) | `a669f651` | 12 passed, among them seeds 21, 25, 61, 64 and 113. **Seeds 62 and 63 failed** with the signs of that bug, and 63 also showed two faults of the check. **Seed 81** never judged `values-outlive-the-keeper`, which was not traced |
-| All 36, six at a time, stopped after 25 minutes | `15a72107` | 23 passed, and 12 had not ended or begun. **Seed 64 broke `full-means-full`,** which was not traced |
+| All 36 again, 16 at a time, stopped after ten minutes | `097fd1f1` | 18 passed, and 17 had not ended. **Seed 61 broke `full-means-full` and `last-blocks-granted`,** which 63 and 64 had broken. It was [a bug, since mended](bugs/a-pause-does-not-end-steady-demand.md) |
+| 15 of the 36, three at a time, with [mended checks](bugs/chance-failures-of-histories.md) | `a669f651` | 12 passed, among them seeds 21, 25, 61, 64 and 113. **Seeds 62 and 63 failed** with the signs of that bug, and 63 also showed two faults of the check. **Seed 81** never judged `values-outlive-the-keeper`, probably because it was starved |
+| All 36, six at a time, stopped after 25 minutes | `15a72107` | 23 passed, and 12 had not ended or begun. **Seed 64 broke `full-means-full`,** with the signs of that bug |
+| Those 12 | `ab55d306`, and the two of shares with the next fix | All passed |
+| The brim's seeds 61 to 64, 14 runs, with [the fix for steady demand](bugs/a-pause-does-not-end-steady-demand.md) | `13356f55`, or that fix on `ab55d306` | 13 passed. **Seed 63 failed once,** by [a fault of the check](bugs/chance-failures-of-histories.md), since mended |
 | Seeds 1 to 200,000 | `9d37abc9` | None failed |
 | The long tests of `tests/faults` and of upgrades | `15a72107` | All 49 passed |
 | `soak.toml`, for 30 minutes at 8,000 operations/s for 200,000 | `124d61e3` | **Failed:** 4 of 408 fences broke promise 4. Its 43 million records had no other violation, leak or healthy host fenced |
@@ -38,7 +51,7 @@ No run lost a claim, a byte or a ban, or read a wrong byte. **Nine long historie
 | Both soaks for 450 s, at 10,000 and 4,000 a second, without reserves | `45cfc769` | Both passed. Fence to free took at most 3.3 s |
 | The examples with a real model | `45cfc769` | Both passed |
 
-**Not run:** the long form of `--many-devices`, and any soak or fault workload at its full rate.
+**Not run then:** the long form of `--many-devices`, and any soak or fault workload at its full rate.
 `largest` was stopped after four minutes, in which its 1,024 agents on four cores had made half of their attachments. Such a start is [a known issue](../docs/known-issues.md#overload-and-scale).
 
 ### The soaks
@@ -100,6 +113,17 @@ Its count of foreign bytes found none in 6,227 hits or in any miss. The trial of
 
 **Wrong guesses.** In the first pass, two starved scripts said that a confirmed give was destroyed. Their accepts had timed out, and the status showed the blocks on offer.
 **A mistake.** Two scripts then ended without stopping their clusters, and about 1,100 agents ran on for an hour. In this pass each script had its own namespace of processes, which ended with it.
+
+## The known issues
+
+The list was compared with the expected failures both ways, and with the pages of [bugs](bugs). Every expected failure had its entry. Three cases had no test, and now have one: a device that was removed by force,
+two servers at one address, and a dead worker's half-made offer. One bug was not listed: such an offer can wait for its deadline.
+
+These are left in those pages, and count as limits and not as bugs:
+
+- A device that is silent for 500 ms counts as full, and a claim waits only 0.8 s for its quota to move. `tenure status` calls a device unreachable after 1 s of silence, and a change that is hindered past its timeout fails.
+- Offers' bodies count against no budget, and a device does not divide a cgroup with another pool's.
+- An error about a silent device may give another device's cause, with that one's address. Under SGLang, the pages after the first batch that misses count as no misses.
 
 ## Changed checks
 

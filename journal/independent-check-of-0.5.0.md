@@ -5,7 +5,8 @@ Clients recorded every call, and each 8-byte word named its write and its place.
 
 The check found five bugs. **Its repeat at `0982cfd7`, after the last fix, broke no promise.** Two of the five have a remainder, given below.
 **[A second repeat](#the-second-repeat), at `9d37abc9`, broke none in its recorded runs, but showed two more bugs, which are now mended.**
-[A third](#the-third-repeat), at `15a72107`, the last fix, found no loss and no wrong answer. That fix has a cost, which is open.
+[A third](#the-third-repeat), at `15a72107`, found no loss and no wrong answer. That fix had a cost, which is mended.
+[A review of the later changes](#a-review-of-the-later-changes) found two ways to lose cached values, which are mended.
 
 ## The promises
 
@@ -173,10 +174,98 @@ Five recorded runs had 322 faults, 6,330 claims, 87,222 reads and writes, and 28
 | Shared sets after a keeper's restart or a fence, with one device dead, paused or cut off | As before |
 | Buffers that do not fit: at the edges, in batches, and in 709 rounds amid sets and drains | Every answer was right |
 
-**It costs, and this is open:** while one device of two lets no keeper listen, because it is still of 0.4.0 or its `cluster.toml` lacks `share_cache`, every shared set of a host can fail.
+**It had a cost, [since mended](bugs/a-device-that-refuses-a-keeper-fails-its-sets.md):** while one device of two lets no keeper listen, because it is still of 0.4.0 or its `cluster.toml` lacks `share_cache`, every shared set of a host can fail.
 The keeper chooses room there again and again, and logs no warning. In 3 runs of 3 with device 0 refusing, none of 16 sets was stored, and each took 0.5 s. With device 1 refusing, sets failed only in a full cache.
-At `9d37abc9` all 16 were stored, but another host hit only 2 to 4. Sets work again once the device is mended. A likely fix, not tried, is to avoid such a device as a silent one is avoided.
+At `9d37abc9` all 16 were stored, but another host hit only 2 to 4. Sets work again once the device is mended.
 
 Python's `get` of a host's own shared value of over 448 bytes now makes one more load, since its first buffer does not fit. For 4 KiB it took 111 to 123 µs, and 87 to 115 before, in three alternating runs on busy cores.
 
-The known issue that this commit adds, of a keeper that restarts while a device is away, was not tried.
+The known issue that this commit adds, of a keeper that restarts while a device is away, was not tried. It has since been [shown and mended](bugs/a-shared-delete-trusts-a-missing-hint.md#the-other-two-ways-onto-a-device).
+
+## A review of the later changes
+
+A fourth tester, who wrote none of the code, read the changes from `ab55d306` to `4e5d2f72`, and aimed scripts at them on separate processes. This was no repeat of the whole check.
+
+Both finds came from reading, and need [a device that refuses the keeper](bugs/a-device-that-refuses-a-keeper-fails-its-sets.md). Neither gave a wrong answer.
+
+| Find | At `e8c4c292` | At `27143d64` |
+|---|---|---|
+| A device's drain moved shared values to that device, and so dropped them, though a third was empty | 0 of 40 stayed, in 4 runs of 4. With no device refusing, all did | 40, in 4 of 4 |
+| A shared set that could not fit on the other device evicted every private value on that one | 64 of 128 stayed, in 3 of 3 | 126, in 2 of 2 |
+
+| Also tried | Result |
+|---|---|
+| A recorded run of 60 s at each of those commits, with 78 faults in all | No violation |
+| 22 rounds of two overlapping faults on cached values | None was lost |
+| A new keeper with devices dead, paused, drained or refusing, and deletes meanwhile | No deleted value hit. Values were lost only with a wiped or refusing device, or one that stayed away for over 30 s |
+| A host's drain under sets, beside a device that refuses | The heir had every confirmed value |
+| Pauses of a device, over both transports | No `replaced` counted as a rejection, and a write to another's block did |
+| A fence after a device had stuttered, with the new patience for handshakes | Its blocks were free within 1.1 s. No steadily slow device was tried |
+| A newcomer with `evict` that claims 16 blocks every 0.25 s, on 4 or 6 devices | It stops at 256 to 304 of its 384 blocks, and at 288 to 352 with `15a72107`, in 7 runs each. By then it lets go of all that it asks for, so promise 12 gives it no more. At every 0.22 s it gets 368 |
+
+The verdicts on changed checks come from reading. All are accepted.
+
+| Commits | Verdict |
+|---|---|
+| `89280388`, `13356f55`, `a16ab402`, `32bb7678` | Stricter. The last turns an expected failure into a test, and adds two for what is left |
+| `cab74080`, `828500c8`, `c247cde5`, `3b0623a8`, `41a977d4` | They add tests |
+| `21533797`, `fdc01770`, `4b2903af`, `aade9448`, `72230f1d`, `bdf3a4b2`, `c634848c`, `f8c77a04`, `e8c4c292`, `72bc8010` | As strict |
+| `b7730179`, `4e5d2f72`, `875a4e90` | As strict. The simulation has the same seeds, and a planted bug's search differs only in its first |
+| `0b3cc231` | It runs the same tests, with 1.6 times as many at once |
+| `0db70281` | As strict, but the sdist is no longer built with CMake's default generator |
+| `ba0a8971` | As strict. Undefined behaviour still ends the process, and the harness knows that end. Reports lose their operands, and dynamic types are checked only in the narrow build |
+| `90206a2f` | **Looser:** a test that `c247cde5` had just added no longer asserts that the sets fail, only that no value is lost |
+| `289092f9`, `43316929` | **Looser** in time: evictions with no name are counted 10 s later |
+| `20df361f` | It judges more restarts. **Looser** in time: a look has 3 s, not 0.3 |
+| `f2b61753` | **Looser:** a kept place is rounded up to groups of 32 blocks, and a retried claim earns one too. For 2 s, that can excuse the refusal of a whole group. The manual said "retried" before, and says "32" only since this commit |
+
+Leads left:
+
+- If the first device that accepts the keeper is full, a drain beside one that refuses moved 30 blocks in 4 s, not 0.8. All values stayed in 9 runs. A large cache was not tried.
+- By reading, a keeper takes a mended device for refusing for up to 2 s, so a drain just then could drop shared values.
+
+## The fourth repeat
+
+A fifth tester, who wrote none of the code, ran the same scripts and seeds once on `27143d64`, on three cores that other work shared. No later change was run.
+Five recorded runs had 322 faults, 8,666 claims, 117,675 reads and writes, and 424,733 keys in calls to the cache. **They showed no violation.** Nor did 44 commands on policy or 18 rounds of faults on cached values, and no earlier find's script showed its bug.
+
+The leads above gave three finds. None gave a wrong answer.
+
+| Find | At `27143d64` | Without the trigger | Cause, by reading |
+|---|---|---|---|
+| A device's answers slow by degrees to 2.2 s, and an agent then restarts or has its links reset. Its host is fenced, against promises 8 and 10 | The claim was lost in 3 runs of 3. A build from before `32bb7678` kept it in 2 of 2, since its fences never arrived | No fence in 100 s at 1.5 or 1.9 s, or at 2.5 s with unbroken links | Agents give up a handshake after 2 s, and [managers after up to 5](bugs/a-starved-device-is-swept-late.md) |
+| One device of two refuses the keeper. The other is drained during a set, and undrained. The host's shared sets go on failing beside an empty device | All failed for the 15 s watched, in 2 of 2 | All were stored with no drain, or no refusal, or if the device had been full instead | A claim passes over its favourite while it knows of no room there. The refusing device grants it, so the worker never looks again |
+| One device of two is drained just after the other has stopped refusing the keeper. The drain succeeds, and drops the shared values | 0 of 30 stayed, in 4 of 4 | All stayed if the drain began 2.5 s later | The keeper believes a refusal for 2 s, and evicts on it |
+
+Of [the two finds beside a refusing device](bugs/a-device-that-refuses-a-keeper-fails-its-sets.md#two-more-after-a-drain), the failing sets are a known issue, and the dropped values are fixed.
+
+Workers of 0.4.0 ran through an upgrade, and then a drain of a device that was paused three times. In two runs of three, every read was right, every claim kept its bytes, and the quota and the ban held.
+In the other, on busier cores, the undrain exited with 1 and one worker's last read timed out, so its claims were not judged. That was not traced. The audit passed in all three.
+
+### After `84699978`
+
+It mends the first find: every claim stayed in 12 runs, at six delays from 1.7 to 2.3 s. From 2.2 s the manager still logs fences, which do not arrive. Delays that vary around 2 s were not tried, and might let one through.
+
+The whole check then ran again, two parts at a time. Five recorded runs had 311 faults, 5,580 claims, 74,370 reads and writes, and 238,186 keys. **They showed no violation.** Nor did 34 commands on policy, 18 rounds on cached values, or the earlier finds' scripts.
+
+| Commits | Verdict, from reading |
+|---|---|
+| `84699978` | It adds a test |
+| `67728d11` | Accepted. **Looser:** no fence or sweep is expected at 3 and 4.5 s, as the fix requires |
+| `d03c93c2` | As strict: the same two waits in the other order, with 60 s for the first |
+| `f363b275` | It runs the same tests, but some with deadlines now run beside unit tests |
+
+## After the last fix
+
+A sixth tester, who wrote none of the code, ran the same scripts and seeds once on `d046b547`, two parts at a time, on three cores that other work shared.
+Five recorded runs had 302 faults, 4,415 claims, 58,865 reads and writes, and 219,518 keys. **They showed no violation.** Nor did 44 commands on policy, 18 rounds on cached values, or the earlier finds' scripts.
+
+A drain just after a device had stopped refusing the keeper kept all 30 shared values, in 4 runs of 4. So did one that began 6 or 7 s before that device came back, in a run each.
+
+| Commit | Verdict |
+|---|---|
+| `3e4a4769` | It adds a test, which passed 3 times of 3. By reading, the test would miss the bug where the drain begins over 2 s after the last refusal, but would not fail for that |
+| `d046b547` | It adds a strict expected failure on the simulated clock, with the same result 20 times of 20. It shows the cause that was read from the code, not the failing sets themselves |
+
+The upgrade from 0.4.0 ran 10 more times, and every undrain succeeded, so the earlier failure is still not traced. Nine runs passed whole.
+In one, the pool was healthy, but a worker of 0.4.0 had not exited about 30 s after it was told to finish, and the run timed out. No stack was taken, and the cause is unknown.

@@ -124,8 +124,9 @@ def check(run: Run, *, trail: bool) -> tuple[bool, str]:
         speed = "-O0" if run.off else "-O1"  # a violation is found sooner than pan.c is optimised
         order = ["-DBFS"] if run.model == "renew" else []  # its calls are unbounded, so its paths are long
         options = [speed, *order, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000"]
-        output_of(["cc", *options, "-o", "pan", "pan.c"])
-        report = output_of(["./pan", "-m2000", "-w24", "-n"])
+        output_of(["ccache", "cc", *options, "-c", "pan.c"])
+        output_of(["cc", "-o", "pan", "pan.o"])
+        report = output_of(["./pan", "-m2000", "-w22" if run.off else "-w24", "-n"])
         violation = re.search(r"assertion violated +!\((\w+)\)", report)
         steps = output_of(run.spin("-t", "-T")).split("spin:")[0] if trail and violation else ""
     states = re.findall(r"(\S+) states, stored", report)[0]

@@ -1,9 +1,8 @@
 /* A shared delete of one value, against whatever befalls its holder. Run it with check.py.
  *
  * A pause is any process not being scheduled. The value lies on device 0 of two, even if it is empty.
- * It is assumed that the heir is on the rolls, that a keeper which can write or accept a block can listen at that
- * device, and that a delete's asks arrive while a bequest lingers. Every hit, though it loads nothing for its
- * caller, needs an answer from that device.
+ * It is assumed that the heir is on the rolls, and that a delete's asks arrive while a bequest lingers.
+ * No drain moves the value. Every hit, though it loads nothing for its caller, needs an answer from that device.
  * What must hold: once the delete has said True or False, nobody can hit the value.
  */
 #ifndef FAULTS

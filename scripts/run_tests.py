@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the tests of one or more builds. `make test` calls it.
 
-Tests on real processes have deadlines. So whatever keeps every core busy comes before them, and they
-have fewer workers than cores.
+Tests on real processes have deadlines. So whatever keeps cores busy comes first, and each batch of them
+waits for a core of its own.
 """
 
 import argparse
@@ -18,7 +18,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -128,25 +128,32 @@ def main() -> None:
     LOGS.mkdir(parents=True)
 
     began = time.monotonic()
-    queue = ThreadPoolExecutor(max(2, len(cores) * 5 // 8))
-    results: list[Result] = []
+    queue = ThreadPoolExecutor(max(2, len(cores)))
+    busy: dict[Future[Result], int] = {}  # with the cores that each keeps busy
+    batches = []
     try:
         if options.only != "cluster":
-            results += [run_ctest(flavor, len(cores)) for flavor in options.flavors]
+            # Twice an even share, since some builds end early.
+            share = len(cores) * 2 // max(2, len(options.flavors)) or 1
+            busy |= {queue.submit(run_ctest, flavor, share): share for flavor in options.flavors}
         if options.only != "unit":
             if "release" in options.flavors and (tests := collect("release", "compiles", options.pytest)):
-                results += [run_pytest("compiles", "release", options.pytest + tests)]
-            jobs = [queue.submit(run_pytest, *batch) for batch in deal(options.flavors, options.pytest)]
-            while left := wait(jobs, timeout=60).not_done:
-                took = time.monotonic() - began
-                print(f"After {took:.0f} s, {len(left)} of {len(jobs)} runs are left.", flush=True)
-            results += [job.result() for job in jobs]
+                busy[queue.submit(run_pytest, "compiles", "release", options.pytest + tests)] = len(cores)
+            batches = deal(options.flavors, options.pytest)
+        for job, needed in busy.items():
+            for _ in range(needed - 1):
+                queue.submit(job.result)  # which keeps a batch off that core
+        jobs = [*busy, *(queue.submit(run_pytest, *batch) for batch in batches)]
+        while left := [job for job in jobs if not job.done()]:
+            took = time.monotonic() - began
+            print(f"After {took:.0f} s, {len(left)} of {len(jobs)} runs are left.", flush=True)
+            wait(left, timeout=60)
     finally:
         queue.shutdown(wait=False, cancel_futures=True)
         for session in list(sessions):  # which Ctrl-C did not reach
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(session, signal.SIGINT)
-    sys.exit(not report(results))
+    sys.exit(not report([job.result() for job in jobs]))
 
 
 if __name__ == "__main__":

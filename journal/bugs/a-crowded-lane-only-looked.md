@@ -1,6 +1,6 @@
 # A crowded lane did little but look
 
-**Symptom.** `inserts/overload.toml` [collapsed](../performance/figures-0.5.0.md#the-other-aims) on 12 cores, as the pool filled or in its overload. Inserts then went on waiting for seconds, and caches lost up to half of their blocks.
+**Symptom.** `inserts/overload.toml` [collapsed](../performance/figures-0.5.0.md#overload) on 12 cores, as the pool filled or in its overload. Inserts then went on waiting for seconds, and caches lost up to half of their blocks.
 
 **Method.** [Temporary counters](../the-onset-of-overload/counters-and-switches.patch) in workers, managers and lanes, summed each second, and a profile. The patch applies to a669f651.
 Half of the hosts, pool and rates, still on 16 devices, show it on 6 cores.
@@ -77,3 +77,17 @@ Far past capacity, workers' figures still lapse, and they race on all devices. H
 
 **`mem` and `keep` are the next thing to build.** With them a worker remembers for 30 s that room was short, and keeps its last share when figures give it none while under 1/32 is free. Managers give none to a worker whose record came late.
 They were not measured apart. They were left out because a share that was lifted on purpose looks the same, so a worker could evict beside room, and no tests were run with them.
+
+## The backlog on the simulated clock
+
+**It is open.** `Scaled.ExpectedToFailAPoolWithFewPacketsToSpareRecoversFromABurstAtItsOwnPace` plays an eighth of the load, whose 3,000 inserts a second need 2,100 packets. One second then has 37,500 inserts.
+
+| Packets a second for all workers | Served a second, in the 2 s after that | In the next 3 s | Waiting then | Least held |
+|---|---|---|---|---|
+| 10,000, in the test that passes | All | All | 0 | 89% |
+| 3,500 | 10,700 | 4,600 | 8,302 | 84% |
+| 3,500, with `keep` | 10,200 | 5,000 | 7,359 | 85% |
+| 3,500, on 4 devices and not 16 | All | All | 1 | 85% |
+
+So it is no plain queue: the pace halves while inserts still wait, and the earlier pace would have served them all. The test asserts that.
+**`keep` does not mend this case,** and `mem` was not tried on it. It needs many devices, but was not traced further, so the real pool's cause may be another. It loses a seventh of its blocks, and not a quarter.

@@ -61,8 +61,22 @@ On a busy machine, over shared memory, `exists` of one own value took 7, 6 and 8
 
 | What it showed | Cause | Fix |
 |---|---|---|
-| A delete returned `False`, and the value went on hitting | The model assumes that a keeper listens wherever it reserves room. The code only ensured that it had tried | It must have listened at that device in that era. Until then a set that would land there fails |
+| A delete returned `False`, and the value went on hitting | The model assumes that a keeper listens wherever it reserves room. The code only ensured that it had tried | It must have listened at that device in that era. Until then a set that would land there fails, [unless the device has refused](a-device-that-refuses-a-keeper-fails-its-sets.md) |
 | `get_into` gave a deleted value's size, as an error, if its buffer was too small | That answer loads nothing, so no device took part | Such a size is confirmed as a lookup's is |
 
-**Still assumed,** by the model too, and only read: a new keeper listens at each device before it accepts its predecessor's blocks there. The code ensures that for one device, and tries the others for a second.
-Dropping the other devices' values would close that, but then a keeper's restart during a device's would lose them.
+## The other two ways onto a device
+
+A set is not the only one. Both of these were first read, and then shown on real processes: the delete returned `False`, and the value hit afterwards.
+
+| Way | The hole | Fix |
+|---|---|---|
+| A new keeper accepts its predecessor's blocks | It listened at one device, and accepted on all. It was paused, and that one lost its memory | Its worker passes over the offers of each device at which it has yet to listen, and it waits for that device as for a silent one. Where it is refused, it accepts the blocks and drops their shared values |
+| A device's drain moves a block | The copy could lie on a device that refused the keeper. The drained one then lost its memory | The move waits until the keeper has listened there. If it is refused, only the block's private values move |
+
+**What lost,** for the first, by reasoning alone:
+
+- Dropping the values on devices that are away. A keeper's restart during a device's would lose them.
+- Waiting for every device before any accept. The other devices' offers could lapse meanwhile.
+- Accepting first, and then confirming that the first device still has the keeper. A delete does not read all rolls at one moment.
+
+**The price:** if a device serves a new keeper's loads but never answers its connection for letters, the private values there are lost too, after 30 s or more.

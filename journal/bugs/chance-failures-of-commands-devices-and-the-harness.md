@@ -22,7 +22,7 @@ Running 197 of them with commands that started a second late found nothing.
 | `a_device_leaves_a_neighbour_the_memory` | Probably that its bound lay within the band in which a capacity stands still | A lower bound | Seen |
 | `a_slow_cache_that_comes_late` | Probably the same as the next. It takes 8 s, and took over 40 s once | 180 s, and that fix | Seen |
 | `a_pool_at_its_budget` | [A cache that paused in debt was never asked again](cache-that-paused-in-debt-was-never-asked-again.md) | In the manager | Seen |
-| Three of the monitor that count rejections | A stalled device answers each agent's old beat with `replaced`, so there were three and not one | They compare with the log, which must have exactly one other | Seen |
+| Three of the monitor that count rejections | A stalled device answers each agent's old beat with `replaced`, so there were three and not one | [That is no rejection any more](a-stall-raised-the-alert-for-rejections.md) | Seen |
 | `bans_and_claims_outlive_an_upgrade` | `status` succeeds when one of two devices answers | It waits for both | Seen |
 | `evictions_are_counted_by_namespace` | Probably that the keeper reported evictions before the user had named its namespace | It waits for the name | Seen |
 | Four of the log, and two of upgrades | They compared times from two commands, and a step of the wall clock moves all times | They measure whether there was one | Two seen |
@@ -39,7 +39,5 @@ The earlier `tenure quota --timeout 2s` did not hang. The test repeated it for 1
 
 - `tenure status` gives up on a device that is silent for 1 s, though it would wait 5 s for a slow one.
 - A change over a distant link fails if it is hindered once it is past its timeout.
-- A beat that a stalled device answers with `replaced` counts as a rejection, and raises that alert.
 - A claim is refused if the only device with room is silent for 500 ms. Many tests of two devices make such a claim once.
-- Evictions that are scraped before their namespace's first report count under the other namespaces.
 - The manual's examples of the cache have its default timeout of 1 s.

@@ -18,3 +18,5 @@ Two others break no promise. A hand-over that the program did have, and puts bac
 and that worker then dies and is replaced, the offer's blocks wait for its deadline.
 
 `handover.pml` has offers of several requests, with their pledges. No model has provisional accepts, or an add that is sent once. The simulation has offers of several requests, and so has the history's `several_requests`. On 0.3.0, one of that scenario's two runs lost a give.
+
+**Closed since:** workers of 0.3.0 are refused, and both tests pass with those of 0.4.0, in `test_extents_upgrade.py`. The wait for an offer's deadline is [still open](dead-workers-wait-for-their-agent.md).

@@ -16,3 +16,5 @@
 A fix needs the bytes that a worker has written. `test_small_values_fill_the_memory_that_another_host_leaves` is expected to fail.
 
 **Test.** `test_a_slow_cache_that_comes_late_gets_its_share_of_the_memory` fails without the fix.
+
+**Closed since,** by [the capacity](../capacity.md). A granted block has its memory, so nothing evicts for memory any more, and the expected failures went with that code. Under `overcommit`, writes fail at the budget, as documented.

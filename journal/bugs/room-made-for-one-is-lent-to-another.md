@@ -31,6 +31,6 @@ The first idea passed seed 75 and was no cure. So the options were compared with
 - **Fix.** One whose share is nothing counts too.
 - **Test.** `WaterLevelTest.TheLastPaymentOfACacheToItsSiblingIsNotLent`.
 
-## What is open
+## What was left
 
 The four forced seeds that still fail have 64 devices, and claims of 77 to 185 blocks. With `--many-devices --only-full-pool`, seed 587 refuses a claim of 642 blocks against promise 9. Before these fixes that seed passed, and seed 883 failed so with 144. [Both have been traced since](room-comes-too-slowly-on-many-devices.md).

@@ -11,4 +11,4 @@ Found by the independent check. Three to six hosts on links of 100 Mbit/s missed
 - Remembering the best pace for longer. The asker is charged its own size for each slow host, so it would still be refused.
 - Exempting every host that has nothing under way. In a real overload each of 64 hosts would then miss once in 6 s, which is about a tenth of the goodput.
 
-**Open.** A host that has booked nothing for 6 s has no such record, and is refused until one access gets through. A mend needs the device to know how busy it is itself. `ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused` is the expected failure.
+**Open.** A host that has booked nothing for 6 s has no such record, and is refused until one access gets through. A mend needs the device to know how busy it is itself. `ExpectedToFailManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused` is the expected failure.

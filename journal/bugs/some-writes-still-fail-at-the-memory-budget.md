@@ -1,4 +1,4 @@
-# Some writes still fail at the memory budget (open)
+# Some writes still fail at the memory budget
 
 **Found by** the models that fixed and tested [evicting for memory](only-shares-made-room-in-memory.md). Version 0.3.0 failed far more writes in each case. Each failure is reported to the writer.
 
@@ -9,3 +9,5 @@
 | Three devices, one with no memory, and a quota whose other parts are used | At an insert every 2 ms or less, every write fails and nothing is evicted: for 3 to 5 s, or with no manager for the whole run | Not traced. A guess: the dropped claim counts as a victim, and so pays for the next on the same device | `test_a_quota_keeps_no_quick_cache_on_one_of_three_devices` |
 
 The first two need a claim that reserves memory, which is a new feature. No fix was tried for the third.
+
+**Closed since,** by [the capacity](../capacity.md). A granted block has its memory, so nothing evicts for memory any more, and the expected failures went with that code. Under `overcommit`, writes fail at the budget, as documented.

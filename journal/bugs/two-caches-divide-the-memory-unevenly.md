@@ -1,4 +1,4 @@
-# Two hosts' caches divide the memory unevenly (open)
+# Two hosts' caches divide the memory unevenly
 
 **Found by** the model that tested [the fix for a late cache](late-cache-sticks-below-its-share-of-memory.md), which covers `evict=` and not `tenure.cache`.
 
@@ -9,3 +9,5 @@ A program's own `evict=` cache beside a `tenure.cache` stays at 78 blocks. That 
 **Cause.** Not traced. A guess: a keeper that evicts its own values stops being pressed, so its share lapses. No fix was tried.
 
 **Test.** `test_two_hosts_caches_divide_the_memory` is expected to fail. None shows the burst.
+
+**Closed since,** by [the capacity](../capacity.md). A granted block has its memory, so nothing evicts for memory any more, and the expected failures went with that code. Under `overcommit`, writes fail at the budget, as documented.

@@ -12,4 +12,4 @@
   The spare's side is as blind: to it and to managers that cannot reach the old server, a machine that is cut off looks like one that is dead. More devices do not help, since the old server and its host may be cut off from those too.
   A lease from the managers would end the first run's claims, and so would taking the word of any host that says that the device has moved.
 - **Tests.** `tests/policy/test_two_servers.py`. `no_manager_can_find` is expected to fail.
-- **Narrowed since,** by [a quorum of managers](../quorum.md). The policy names each device's server, and a spare serves only after `tenure device move` has stopped the old one. Ranks are gone. The fault remains after `--force`, for which `forced_out` is expected to fail, and for two servers at one address.
+- **Narrowed since,** by [a quorum of managers](../quorum.md). The policy names each device's server, and a spare serves only after `tenure device move` has stopped the old one. Ranks are gone. The fault remains after `--force`, for which `forced_out` is expected to fail, and for two servers at one address. `Quorum.ExpectedToFail*` show that, and a device that was removed by force.

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+import tenure
 from faults import dead, paused
 from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
 from keepers import index_of, keeper_paused, restart_keeper
@@ -256,6 +257,27 @@ def test_sets_during_a_hosts_drain_cost_no_value(configure, open_cache):
         assert not leaver.set("late", bytes(BLOCK))
     cluster.tenure("host", "drain", 0)
     assert has_all(heir, values)
+
+
+@pytest.mark.parametrize("devices", [1, 2])
+def test_sets_cost_no_value_before_the_keeper_hears_of_its_hosts_drain(configure, open_cache, devices):
+    cluster = start_members(configure, hosts=1, devices=devices)
+    cache, values = open_cache(cluster, shared=True), {key: value_of(key, BLOCK) for key in "abc"}
+    assert all(cache.set_many(values))
+    worker = cluster.connect()
+
+    def is_refused():
+        with contextlib.suppress(tenure.Refused):
+            worker.claim(1, timeout=30).release()
+            return False
+        return True
+
+    with paused(*cluster.managers), contextlib.ExitStack() as stack:  # they would tell it
+        drain = subprocess.Popen([TENURE, "host", "drain", "0", "--dir", cluster.dir], env=native_env())
+        stack.callback(stack.enter_context(drain).kill)
+        wait_until(is_refused)
+        cache.set_many((key, bytes(BLOCK)) for key in "de")
+        assert has_all(cache, values)
 
 
 def test_a_hosts_drain_that_is_called_off_evicts_nothing(configure, open_cache):

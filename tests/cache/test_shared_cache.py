@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenure
-from faults import rejections
 from harness import TENURE, run, wait_until
 from keepers import restart_keeper
 from sharing import WAITS_FOR_HOLDERS, spawn_member, start_members
@@ -74,7 +73,7 @@ def test_the_log_has_the_owners_loads_and_names_the_receiver(members, caches):
     assert sum(line["bytes"] for line in loads) == MIB
     letters = {(line["head"], line["to_head"]) for line in members.log() if line["op"] == "letter"}
     assert letters == {(1, 2), (2, 1)}
-    assert rejections(members) == []
+    assert members.log("--rejected") == []
 
 
 def test_private_and_other_namespaces_stay_apart(members, caches, open_cache):

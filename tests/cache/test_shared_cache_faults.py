@@ -2,14 +2,16 @@
 
 import contextlib
 import os
+import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from faults import dead, paused
-from harness import wait_until, watch
-from keepers import keeper_paused, restart_keeper, stop_keeper
+from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
+from keepers import index_of, keeper_paused, restart_keeper, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
 from snapshots import lost_past
 from values import KIB, MIB, value_of
@@ -51,6 +53,20 @@ def first_host_no_member(cluster):
     file.write_text(before.replace("share_cache = true", "share_cache = false", 1))
     yield
     file.write_text(before)
+
+
+def start_with_a_stale_file(configure, device, devices=2):
+    """That device's own cluster.toml, which is returned too, has only the second host as a member."""
+    cluster = configure(hosts=2, devices=devices, size="64MiB", transport="tcp")
+    own = cluster.dir / "stale"
+    own.mkdir()
+    cluster.other_folders.append(own)
+    (own / "keys").symlink_to(cluster.dir / "keys")
+    before, header, last = (cluster.dir / "cluster.toml").read_text().rpartition("[[host]]\n")
+    (own / "cluster.toml").write_text(f"{before}{header}share_cache = true\n{last}")
+    argv = cluster.devices[device].argv
+    argv[argv.index("--dir") + 1] = str(own)
+    return start_sharing(cluster), own / "cluster.toml"
 
 
 def shares_again(holder, asker):
@@ -165,6 +181,81 @@ def test_no_value_is_set_on_a_device_that_would_not_send_deletes_to_its_keeper(c
             holder = open_cache(cluster, shared=True, timeout=6)
             assert not any(holder.set("key", b"value") for _ in range(3))
         shares_again(holder, asker)
+
+
+@pytest.mark.parametrize(("device", "private"), [(0, 3), (1, 20)], ids=["with room", "full"])
+def test_sets_go_to_the_device_that_lets_their_keeper_listen(configure, open_cache, device, private):
+    cluster, _ = start_with_a_stale_file(configure, device)
+    open_cache(cluster).set_many((str(number), bytes(BLOCK - 300 * KIB)) for number in range(private))
+    holder = open_cache(cluster, shared=True)
+    log = index_of(cluster).with_suffix(".log")
+    wait_until(lambda: f"device {device} takes no shared values" in log.read_text())
+    for number in range(24):  # more than the other device holds
+        value = value_of(number, (100 * KIB, 3 * MIB)[number % 2])
+        assert holder.set(str(number), value) and holder.get(str(number)) == value
+
+
+def test_a_drain_moves_no_shared_value_to_where_deletes_would_miss_it(configure, open_cache):
+    cluster, file = start_with_a_stale_file(configure, 1)
+    cluster.tenure("device", "drain", 1)
+    holder, asker = (open_cache(cluster, head, shared=True) for head in range(2))
+    private = open_cache(cluster)
+    assert holder.set("key", b"value") and private.set("key", b"value")
+    cluster.tenure("device", "undrain", 1)
+    cluster.tenure("device", "drain", 0)
+    with keeper_paused(private):
+        with dead(cluster.devices[0]):
+            cluster.devices[0].wipe_memory()
+        wait_until(lambda: asker.delete("key") is False)
+    shutil.copy(cluster.dir / "cluster.toml", file)
+    shares_again(holder, asker)
+    assert (holder.get("key"), asker.get("key"), private.get("key")) == (None, None, b"value")
+
+
+def test_a_drain_moves_shared_values_to_the_device_that_lets_their_keeper_listen(configure, open_cache):
+    cluster, _ = start_with_a_stale_file(configure, 0, devices=3)
+    holder = open_cache(cluster, shared=True, timeout=WAITS_FOR_HOLDERS)
+    assert holder.set("key", b"value")
+    cluster.tenure("device", "drain", 1)
+    cluster.tenure("device", "undrain", 1)
+    cluster.tenure("device", "drain", 2)
+    assert holder.get("key") == b"value"
+
+
+def test_a_drain_moves_shared_values_to_a_device_that_has_just_stopped_refusing(configure, open_cache):
+    cluster, file = start_with_a_stale_file(configure, 1)
+    holder = open_cache(cluster, shared=True, timeout=WAITS_FOR_HOLDERS)
+    log = index_of(cluster).with_suffix(".log")
+    wait_until(lambda: "device 1 takes no shared values" in log.read_text())
+    wait_until(lambda: holder.set("key", b"value"))
+    with dead(cluster.devices[1]):
+        shutil.copy(cluster.dir / "cluster.toml", file)
+    cluster.wait_attached()
+    cluster.tenure("device", "drain", 0)
+    wait_until(lambda: holder.get("key") == b"value")
+
+
+def test_a_keeper_takes_over_no_value_that_deletes_would_then_miss(configure, open_cache):
+    cluster = configure(hosts=2, devices=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster, 0)) as tap, contextlib.ExitStack() as stack:
+        start_sharing(cluster).tenure("device", "drain", 1)
+        holder, asker = (open_cache(cluster, head, shared=True) for head in range(2))
+        assert holder.set("key", b"value") and holder.set("kept", b"value")
+        stop_keeper(holder)()
+        with tap.condition("no requests", "worker", 0, LETTERS):
+            keeper = subprocess.Popen(
+                [TENURE, "cache", "--dir", cluster.dir, "--head", "0"], env=native_env()
+            )
+            stack.callback(stack.enter_context(keeper).kill)
+            watch(index_of(cluster).with_suffix(".sock").exists, 3)  # time in which to go wrong
+            pause(keeper.pid)
+            with dead(cluster.devices[1]):
+                cluster.devices[1].wipe_memory()
+            cluster.wait_attached()
+            deleted = watch(lambda: asker.delete("key") is not None, 2)
+        keeper.send_signal(signal.SIGCONT)
+        wait_until(lambda: asker.get("kept") == b"value")
+        assert not (deleted and open_cache(cluster, shared=True).get("key"))
 
 
 def test_a_former_member_holds_up_deletes_until_its_next_keeper_drops_its_values(members, holder, asker):

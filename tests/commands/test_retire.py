@@ -3,7 +3,7 @@
 import pytest
 
 import tenure
-from faults import Load, claim_until_refused, claim_when_free
+from faults import Load, claim_until_refused, when_granted
 from harness import wait_until
 from monitoring import get
 
@@ -73,7 +73,7 @@ def test_a_drain_outlasts_the_devices_memory_until_it_is_undone(configure):
     claims, reason = claim_until_refused(worker, 64)
     assert ({device_of(claim) for claim in claims}, reason) == ({0}, "full")
     cluster.tenure("device", "undrain", 1)
-    assert device_of(claim_when_free(worker, 64)) == 1
+    assert device_of(when_granted(worker.claim, 64)) == 1
 
 
 def test_undoing_a_drain_ends_its_requests(configure):
@@ -104,7 +104,7 @@ def test_a_device_that_still_has_claims_is_removed_and_all_else_works(configure,
     assert claims[1].read(0, 4) == b"kept"
     wait_until(lambda: is_well(cluster))
     cluster.tenure("quota", 1, "600MiB")
-    assert len(claim_when_free(cluster.connect(1), 300).blocks) == 300
+    assert len(when_granted(cluster.connect(1).claim, 300).blocks) == 300
     cluster.tenure("extent", "add", "--head", 0, "--size", "4MiB", "--tag", "t")
     assert device_of(worker.accept("t")) == 1
     for command in (["check"], ["extent", "list"], ["host", "remove", 2], ["events"], ["audit"]):

@@ -8,7 +8,7 @@ import time
 import pytest
 
 import tenure
-from faults import claim_when_free, dead, paused, settles_at
+from faults import dead, paused, settles_at, when_granted
 from harness import copy_live, run, wait_until
 from machines import complaints, edit_config, second_machine
 from snapshots import Snapshot
@@ -136,7 +136,7 @@ def test_a_device_whose_block_numbers_have_moved_is_not_used(configure):
         return True
 
     wait_until(is_out_of_reach)
-    assert set(old.blocks) <= set(claim_when_free(cluster.connect(1, timeout=30), 2048).blocks)
+    assert set(old.blocks) <= set(when_granted(cluster.connect(1, timeout=30).claim, 2048).blocks)
     assert "misplaced" in complaints(cluster)
 
 
@@ -146,7 +146,7 @@ def test_a_host_that_missed_a_removal_gives_the_device_up(configure, tmp_path):
     with second_machine(cluster, tmp_path / "behind") as behind:
         behind.start()
         with tenure.connect(tmp_path / "behind", head=0, timeout=30) as worker:
-            kept = claim_when_free(worker, 1000), claim_when_free(worker, 1000)
+            kept = when_granted(worker.claim, 1000), when_granted(worker.claim, 1000)
             cluster.devices[1].pause()
             cluster.tenure("device", "remove", 1, "--force")
             cluster.devices[1].resume()

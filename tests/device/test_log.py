@@ -10,7 +10,6 @@ import pytest
 
 import tenure
 from clocks import WallClock
-from faults import rejections
 from harness import BLOCK, TENURE, native_env, wait_until
 from monitoring import HOSTILE, address, elsewhere, get, wait_ready
 
@@ -56,10 +55,10 @@ def test_rejections_by_head_or_by_name(configure):
         pool.connect(head=1).store(claim.blocks[0] * BLOCK, b"mine")
 
     clock = WallClock()
-    (rejected,) = rejections(pool)
+    (rejected,) = pool.log("--rejected")
     assert (rejected["head"], rejected["op"], rejected["result"]) == (1, "store", "not-owner")
-    assert clock.are_same(rejections(pool, "--head", "gpu-b"), [rejected])
-    assert rejections(pool, "--head", 0) == []
+    assert clock.are_same(pool.log("--rejected", "--head", "gpu-b"), [rejected])
+    assert pool.log("--rejected", "--head", 0) == []
     assert {record["head"] for record in pool.log("--head", 1)} == {1}
 
 

@@ -7,7 +7,7 @@ import time
 import pytest
 
 import tenure
-from faults import claim_when_free, dead, paused, settles_at
+from faults import dead, paused, settles_at, when_granted
 from harness import is_kept, kept_claim, wait_until
 from snapshots import Snapshot, lost_past
 
@@ -31,7 +31,7 @@ def test_a_claim_from_the_lost_past_is_fenced(pool):
     holder, rival = warm(pool.connect(0)), warm(pool.connect(1))
     with lost_past(pool):
         claim = holder.claim(8)
-    assert len(claim_when_free(rival, 8).blocks) == 8
+    assert len(when_granted(rival.claim, 8).blocks) == 8
     with pytest.raises(tenure.Fenced) as fenced:
         claim.read(0, 1)
     assert fenced.value.cause == "device-lost"
@@ -152,7 +152,7 @@ def test_a_worker_that_wakes_long_after_a_restore_costs_no_other_host_a_later_cl
         sleeper = cluster.spawn_worker(0)
         early = sleeper.claim(1)
         sleeper.pause()
-    later = claim_when_free(cluster.connect(1), 1)
+    later = when_granted(cluster.connect(1).claim, 1)
     later.write(0, b"kept")
     sleeper.resume()
     with pytest.raises(tenure.Fenced):

@@ -15,13 +15,13 @@ from faults import (
     SILENCE,
     Cuts,
     Load,
-    claim_when_free,
     dead,
     is_swept,
     measure,
     paused,
     settles_at,
     small_disk,
+    when_granted,
 )
 from harness import BLOCK, TENURE, copy_live, native_env, remove_live, run, wait_until
 from hints import GARBAGE, homes_offset
@@ -229,7 +229,7 @@ def test_a_wiped_device_of_several_costs_only_its_own_blocks(configure, transpor
     with pytest.raises(tenure.Fenced):
         lost.read(0, 1)
     kept.write(0, b"kept")
-    again = claim_when_free(worker, 1500)
+    again = when_granted(worker.claim, 1500)
     load.finish(kept.blocks + again.blocks)
 
 

@@ -11,7 +11,7 @@ import time
 import pytest
 
 import tenure
-from faults import Load, claim_when_free, settles_at
+from faults import Load, settles_at, when_granted
 from harness import BLOCK, TENURE, native_env, wait_until
 
 PATIENT = 60
@@ -106,7 +106,7 @@ def test_a_quota_is_never_passed_and_never_shrinks(turmoil):
     workers = [cluster.connect(0), cluster.connect(0)]
 
     def step(_):
-        claims = [claim_when_free(workers[index % 2], 10) for index in range(20)]
+        claims = [when_granted(workers[index % 2].claim, 10) for index in range(20)]
         for worker in workers:
             with pytest.raises(tenure.Refused) as refused:
                 worker.claim(timeout=PATIENT)

@@ -9,7 +9,7 @@ import time
 import pytest
 
 import tenure
-from faults import STALLS, Cuts, Load, claim_when_free, is_swept, measure, paused
+from faults import STALLS, Cuts, Load, is_swept, measure, paused, when_granted
 from harness import BLOCK
 
 CLAIM_FOR_EVER = "while True: worker.claim(3000).release()"
@@ -28,7 +28,7 @@ def test_a_host_that_is_paused_in_mid_write_wakes_to_fenced(configure, transport
         load.finish_unharmed()
         heir = cluster.connect(1)
         load.workers[0].close()
-        everything = claim_when_free(heir, 512)
+        everything = when_granted(heir.claim, 512)
         time.sleep(max(0, began + stall - time.monotonic()))
     with pytest.raises(tenure.Fenced):
         sleeper.finish()
@@ -156,5 +156,5 @@ print(flush=True)
             time.sleep(chance.random() / 20)
             victim.kill()
             measure("a killed worker's blocks are free", lambda: len(cluster.host(0)["workers"]) == 1)
-        rest = claim_when_free(cluster.connect(1), 8000)
+        rest = when_granted(cluster.connect(1).claim, 8000)
         load.finish_unharmed(rest.blocks)

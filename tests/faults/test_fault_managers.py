@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from faults import SILENCE, STALLS, Load, claim_when_free, dead, is_swept, measure, paused
+from faults import SILENCE, STALLS, Load, dead, is_swept, measure, paused, when_granted
 from harness import wait_until
 
 # Which request, how much of it reaches the device, and how many such go before it.
@@ -41,7 +41,7 @@ def test_another_manager_finishes_and_the_first_ones_late_request_is_harmless(ta
     second.start()
     measure(f"free after a manager's {fault} {step}", lambda: is_swept(cluster, 0))
     cluster.reboot(0)
-    claim = claim_when_free(cluster.connect(0), HELD)
+    claim = when_granted(cluster.connect(0).claim, HELD)
     trap.let_go()
     first.resume() if fault == "pause" else first.start()
     time.sleep(0.3)

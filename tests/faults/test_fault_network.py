@@ -5,7 +5,7 @@ import time
 import pytest
 
 import tenure
-from faults import STALLS, Load, claim_when_free, is_swept, paused, settles_at
+from faults import STALLS, Load, is_swept, paused, settles_at, when_granted
 from harness import wait_until
 
 POOL = 2048
@@ -66,7 +66,7 @@ def test_a_paused_hosts_half_sent_store_claim_and_release_change_nothing(tapped,
     began = time.monotonic()
     with paused(cluster.agents[0]):
         heir = cluster.connect(1)
-        everything = claim_when_free(heir, POOL)
+        everything = when_granted(heir.claim, POOL)
         time.sleep(max(0, began + stall - time.monotonic()))
         for trap in traps:
             trap.let_go()
@@ -100,7 +100,7 @@ def test_releases_from_before_a_reboot_arrive_after_their_blocks_have_new_owners
     for head in range(hosts):
         cluster.reboot(head)
     # The same heads and slots as before, so only the incarnation and the generation differ.
-    claims = [claim_when_free(cluster.connect(head), 512) for head in range(hosts)]
+    claims = [when_granted(cluster.connect(head).claim, 512) for head in range(hosts)]
     for trap in traps:
         trap.let_go()
     wait_until(lambda: len({r["head"] for r in cluster.log("--rejected") if r["op"] == "cas"}) == hosts)
@@ -129,7 +129,7 @@ def test_a_release_a_sweep_and_a_clearing_race_through_a_second_reboot(tapped, w
     if when == "together":
         for trap in traps:
             trap.freed.set()
-    claim = claim_when_free(cluster.connect(0), 16_384)
+    claim = when_granted(cluster.connect(0).claim, 16_384)
     for trap in traps:
         trap.let_go()
     settles_at(cluster, 16_384)

@@ -6,7 +6,6 @@ import time
 import pytest
 
 import tenure
-from faults import rejections
 from harness import BLOCK, wait_until
 
 POOL = 2048
@@ -26,7 +25,7 @@ def test_1_only_the_owner_reaches_a_block_and_every_other_try_is_logged(cluster)
         owner.store(address + BLOCK - 2, b"over")
 
     assert (claim.read(0, 4), claim.read(BLOCK - 2, 2)) == (b"mine", b"\0\0")
-    rejected = [(r["head"], r["incarnation"], r["op"]) for r in rejections(cluster)]
+    rejected = [(r["head"], r["incarnation"], r["op"]) for r in cluster.log("--rejected")]
     assert rejected == [(1, 1, "store"), (1, 1, "load"), (0, 1, "store")]
 
 
@@ -85,7 +84,7 @@ def test_4_a_paused_host_is_fenced_its_blocks_are_reissued_and_its_late_write_fa
     with pytest.raises(tenure.Fenced) as fenced:
         old.write(0, b"old")
     assert fenced.value.cause == "silence"
-    assert [(r["head"], r["op"], r["result"]) for r in rejections(daemons)] == [(0, "store", "fenced")]
+    assert [(r["head"], r["op"], r["result"]) for r in daemons.log("--rejected")] == [(0, "store", "fenced")]
 
     new.release()
     daemons.agents[0].resume()

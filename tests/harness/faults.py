@@ -98,10 +98,6 @@ def when_granted(claim, *arguments, **options):
     return wait_until(attempt, what=f"{arguments[0]} blocks are granted")
 
 
-def claim_when_free(worker, blocks, contiguous=False):
-    return when_granted(worker.claim, blocks, contiguous)
-
-
 class Unrefused:
     """Makes claims that fit, on several devices. One may be refused if a device stands still, or if its
     quota has not moved in 0.8 s. Such a refusal is counted, and any other fails the test."""
@@ -127,11 +123,6 @@ class Unrefused:
         claim = when_granted(self.claim, blocks, **options)
         time.sleep(0.8)  # for so long after a refusal, small claims wait for no move
         return claim
-
-
-def rejections(cluster, *filters):
-    """Less the requests that a device reached so late that their sender had dialled again."""
-    return [record for record in cluster.log("--rejected", *filters) if record["result"] != "replaced"]
 
 
 class Cuts:

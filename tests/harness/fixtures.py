@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from harness import TROUBLE, Cluster, attached_heads, is_running, run, wait_until
-from keepers import await_every_device
 from racks import Rack
 from wiretap import Wiretap
 
@@ -123,7 +122,7 @@ def open_cache(configure):
             if len(cluster.devices) > 1 and (cluster, head) not in hosts:
                 hosts.add((cluster, head))
                 stack.enter_context(Cache(cluster.dir, head, timeout=PATIENT))
-                await_every_device(cluster, head)
+                cluster.await_every_device(head)
             caches.append(Cache(cluster.dir, head, timeout=timeout, **options))
         return caches[-1]
 

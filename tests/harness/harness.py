@@ -280,12 +280,13 @@ class Cluster:
     def start(self):
         for daemon in self.devices + self.managers + self.agents:
             daemon.start()
-        self.wait_attached()
         devices = len(self.config["device"])
         wait_until(
             lambda: all(agent.said().count("attached as incarnation") >= devices for agent in self.agents),
+            timeout=60,
             what="the agents have heard that they are attached",
         )
+        self.wait_attached()  # last, since each try starts a program
         return self
 
     def wait_attached(self, *heads):
@@ -323,9 +324,17 @@ class Cluster:
         self.workers[-1].connect(**options)
         return self._with_every_device(self.workers[-1])
 
-    def _with_every_device(self, worker):
+    def await_every_device(self, head):
+        """For that host's keeper and its users, which have every device once a later worker has."""
+        import tenure
+
+        if len(self.devices) > 1 and all(daemon.awake for daemon in self.devices + self.agents):
+            with tenure.connect(self.dir, head=head) as worker:
+                self._with_every_device(worker, insists=True)
+
+    def _with_every_device(self, worker, insists=False):
         """Joining waits only briefly for the last ones. This waits longer, unless one may be kept away."""
-        if not all(getattr(worker, "incarnations", [])) and not self._may_keep_a_device_away():
+        if not all(getattr(worker, "incarnations", [])) and (insists or not self._may_keep_a_device_away()):
             watch(lambda: all(worker.incarnations) or worker.head not in self._attached(), 5)
         return worker
 

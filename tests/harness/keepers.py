@@ -5,7 +5,7 @@ import os
 import signal
 import struct
 
-from harness import BLOCK, is_running, pause, wait_until, watch
+from harness import BLOCK, is_running, pause, wait_until
 
 LARGE = 12 * BLOCK  # far more than a transfer has under way at once
 ENTRIES_OFFSET = 0x1008000  # in the index, as docs/formats/cache-keeper.md says
@@ -29,15 +29,6 @@ def overwrite(cluster, offset, data):
     with index_of(cluster).open("r+b") as index:
         index.seek(offset)
         index.write(data)
-
-
-def await_every_device(cluster, head):
-    """Keepers and users wait only briefly for the last device. They have it once a later worker has."""
-    import tenure
-
-    if len(cluster.devices) > 1 and all(daemon.awake for daemon in cluster.devices + cluster.agents):
-        with tenure.connect(cluster.dir, head=head) as worker:
-            watch(lambda: all(worker.incarnations), 5)
 
 
 def stop_keeper(cache):

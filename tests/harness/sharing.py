@@ -6,7 +6,6 @@ from pathlib import Path
 
 from fixtures import PATIENT
 from harness import wait_until
-from keepers import await_every_device
 from values import spawn_user
 
 # A call waits a tenth of its timeout for a holder, and then misses.
@@ -28,7 +27,7 @@ def start_sharing(cluster):
 def spawn_member(cluster, head, timeout=PATIENT, **options):
     """A process whose `cache` is shared."""
     user = spawn_user(cluster, head)
-    await_every_device(cluster, head)
+    cluster.await_every_device(head)
     options |= {"timeout": timeout, "shared": True}
     user.execute(f"cache = tenure.cache.Cache({str(cluster.dir)!r}, {head}, **{options!r})")
     return user

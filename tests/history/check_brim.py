@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict, namedtuple
 
 from check_calls import recorded_until
@@ -10,7 +11,7 @@ from check_inserts import covers
 from check_recovery import NOT_YET_FULL, longest_run
 from check_shares import kept_from
 from excuses import spans
-from grounds import most_kept
+from grounds import STANDS, most_kept
 from history import ENDINGS, NEVER, UNSYNCED, proves_holding
 from promises import promise, verdict
 from spans import Spans
@@ -24,6 +25,7 @@ AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
 PLACE_STAYS = 2.0  # after the end of the contiguous claim that it is kept for
+GROUP = 32  # blocks; a place consists of whole groups
 
 # For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
 # that rivals had for a moment.
@@ -151,22 +153,32 @@ def may_be_given_up(case, call, device):
     return fewest - contested < BRIM * len(case.history.blocks_on(device))
 
 
-def waiting_runs(case):
-    claims = case.history.calls("claim")
-    return [c for c in claims if c.contiguous and c.wait and c.count > 1 and c.end - c.start > AFTERMATH]
+def insistent_runs(case):
+    """Until when a place may be kept for each contiguous claim that waited, or was retried for a run."""
+    found, lacked_until = {}, {}
+    for call in (each for each in case.history.calls("claim") if each.contiguous and each.count > 1):
+        key, refused = (call.process, call.count), call.error == "Refused"
+        retried = refused and call.start < lacked_until.get(key, -NEVER)
+        if retried or (call.wait and call.end - call.start > AFTERMATH):
+            found[call] = busy(case, call, PLACE_STAYS)[1]
+        if retried or call.detail == "fragmented":
+            lacked_until[key] = call.end + STANDS
+    return found
 
 
 def kept_for_a_run(case, call, free):
     """The most free blocks in one place, as docs/users/extents.md lets a manager keep it."""
     if covers(case.excuses.managers_surely_out(), call.earliest - PLACE_STAYS, call.latest):
         return 0
-    runs = (run for run in case.derive(waiting_runs) if run is not call and run.earliest < call.latest)
-    size = max((run.count for run in runs if call.earliest < busy(case, run, PLACE_STAYS)[1]), default=0)
-    devices = map(sorted, free if size else ())
-    counts = (
-        bisect.bisect_left(each, first + size) - at for each in devices for at, first in enumerate(each)
-    )
-    return max(counts, default=0)
+    ends = case.derive(insistent_runs)
+    runs = (run for run in ends if run is not call and run.earliest < call.latest)
+    size = max((run.count for run in runs if call.earliest < ends[run]), default=0)
+    length = math.ceil(size / GROUP)
+    counts = [0]
+    for blocks, edge in zip(free, case.history.edges, strict=False):
+        groups = sorted((block - edge) // GROUP for block in blocks)
+        counts += (bisect.bisect_left(groups, first + length) - at for at, first in enumerate(groups))
+    return max(counts)
 
 
 def judge_room(case, refusal, kept):

@@ -102,13 +102,16 @@ def values_outlive_the_keeper(case):
     """A cached value is still there after its keeper has been stopped with SIGTERM and started again."""
     history, excuses = case.history, case.excuses
     for stop in history.select("keeper", "stop"):
-        start, end = stop.start - 1, stop.end + 3
         others = [each for each in history.select("keeper worker policy", head=stop.head) if each is not stop]
-        if (spans(others) | excuses.host_disturbed(stop.head)).touches(start, end):
-            continue
+        disturbed = spans(others) | excuses.host_disturbed(stop.head)
         for process in history.processes:
-            looks = [call for call in process.calls if call.op == "look" and start < call.start < end]
+            looks = [call for call in process.calls if call.op == "look"]
             before = [call for call in looks if call.latest < stop.start]
-            after = [call for call in looks if call.earliest > stop.end]
-            if before and before[-1].value and after and after[-1].start > end - 1:
-                yield verdict(any(call.value for call in after), "the value was lost", stop, after[-1])
+            hit = next((call for call in reversed(before) if call.value), None)
+            late = next((call for call in looks if call.start > stop.end + 2), None)
+            if not hit or not late or (hit is not before[-1] and hit.start < stop.start - 1):
+                continue
+            start, end = min(hit.start, stop.start - 1), max(late.start, stop.end + 3)
+            after = [call for call in looks if stop.end < call.earliest and call.start <= end]
+            if not disturbed.touches(start, end):
+                yield verdict(any(call.value for call in after), "the value was lost", stop, late)

@@ -16,7 +16,7 @@ COPIES = []
 
 
 @nemesis.card("host", "cluster.toml", deck=COPIES)
-def clone_host(turn):
+def clone_host(turn, sleep=time.sleep):
     """Both agents have one incarnation, and a worker joins each at once, so both may pick the same slot."""
     stage, clone = turn.stage, Twin(turn)
     turn.kill(turn.random.choice(stage.living(turn.head, "worker")))
@@ -26,7 +26,7 @@ def clone_host(turn):
         worker = clone.resume("worker")
         stage.populate(turn.head)
         wait_until(lambda: worker.has_noted("connect") or worker.has_noted("claim"), 120, "the worker starts")
-        time.sleep(4.5)
+        sleep(4.5)
         stage.tape.call("clone_health", lambda: run_json(TENURE, stage.direct, "health"), of=turn.head)
         incarnations = stage.incarnations(turn.head)
         fields |= {"names": [worker.name], "leaves": now()}

@@ -65,7 +65,7 @@ def play_inserts(stage, seconds):
         outsleep_a_fence,
         silence_a_device,
         roll_device_back,
-        clone_host,
+        lambda turn: clone_host(turn, stage.outlast),
     ]
     plays += [upkeep.drain_and_undrain] * (len(stage.serving) > 1)
     time.sleep(PERIOD + 2 * EASE)

@@ -132,16 +132,19 @@ def cache(tape, options, phases):
         while not phases.resting.wait(0.2):
             if tape.call("look", lambda: steady.get(tape.name) == b"steady")[0]:
                 seen = time.monotonic()
+                tape.note("found")
             elif time.monotonic() > seen + 4:
                 tape.call("set", lambda: steady.set(tape.name, b"steady"), key=tape.name, digest=None)
 
-    def open_cache(**how):
-        return Cache(options.dir, options.head, timeout=0.3, **how)
+    def open_cache(timeout=0.3, **how):
+        return Cache(options.dir, options.head, timeout=timeout, **how)
 
     store = keep_trying(tape, phases, "open", lambda: open_cache(capacity=6 << 20))
     stores, jobs = [store], [lambda: use(0), lambda: use(1)]
     if options.roomy:
-        steady = keep_trying(tape, phases, "open", lambda: open_cache(namespace="steady", capacity=2 << 20))
+        steady = keep_trying(
+            tape, phases, "open", lambda: open_cache(3, namespace="steady", capacity=2 << 20)
+        )
         stores, jobs = [*stores, steady], [*jobs, keep_a_value]
     for job in start_all(jobs):
         job.result()

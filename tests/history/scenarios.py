@@ -423,11 +423,11 @@ def play_silences(stage, _seconds):
             with contextlib.ExitStack() as stack:
                 for head in others:
                     stack.enter_context(turn.link("cut", role="agent", head=head))
-                time.sleep(seconds)
+                (time.sleep if longer else stage.outlast)(seconds)  # most are spared only for so long
             time.sleep(longer)
-    with alone(), turn.paused("agent", [turn.agent.process], head=turn.head):
-        end = now() + 40
-        while now() < end:  # each stall of the others makes the managers suspect the network
+    with alone(), turn.paused("agent", [turn.agent.process], head=turn.head), ThreadPoolExecutor(1) as clock:
+        waited = clock.submit(stage.outlast, 40)
+        while not waited.done():  # each stall of the others makes the managers suspect the network
             with contextlib.ExitStack() as stack:
                 for head in set(stage.heads) - {turn.head}:
                     stack.enter_context(turn.paused("agent", [stage.cluster.agents[head].process], head=head))
@@ -440,7 +440,7 @@ def play_silences(stage, _seconds):
         insist(turn, "suspend", "silence", "--suspend", "8s", head=None, seconds=8)
         time.sleep(1.2)
         with turn.paused("agent", [turn.agent.process], head=turn.head):
-            time.sleep(16)
+            stage.outlast(16)
     with alone():
         for seconds in (1.2,) * 5 + (4,):
             time.sleep(0.7)

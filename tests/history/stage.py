@@ -14,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from types import MappingProxyType
 
 from actors import HERE, PACE, Actor, save_log, start_watcher
-from tape import Lines, Tape
+from spans import Spans
+from tape import Lines, Tape, now
 
 from harness import TENURE, native_env, run, wait_until
 from remote import UNFORKED, start_pausable
@@ -168,6 +169,18 @@ class Stage:
             self.proxy.stdin.write(json.dumps(self.rules).encode() + b"\n")
             self.proxy.stdin.flush()
             assert self.proxy.stdout.readline()
+
+    def outlast(self, seconds):
+        """Sleeps by the checks' clock, which stops during stalls; but at most four times as long."""
+        start = looked = now()
+        while looked < (end := min(self.stalls().after(start, seconds), start + 4 * seconds)):
+            time.sleep(max(end - now(), 0.2))
+            looked = now()
+
+    def stalls(self):
+        tapes = ((self.out / f"{name}.tape").read_bytes() for name in ("stage", "proxy", "watcher"))
+        lines = (line for tape in tapes for line in re.findall(rb'(?m)^\{"stall":(\[.*\])\}$', tape))
+        return Spans(map(json.loads, lines))
 
     def command(self, *arguments, direct=True):
         return run(TENURE, *arguments, "--dir", self.direct if direct else self.cluster.dir, check=False)

@@ -1881,6 +1881,15 @@ def restart_empties_the_cache(s, bad):
     s.a.call("look", value=not bad)
 
 
+@story("values-outlive-the-keeper")
+def restart_empties_the_cache_of_a_slow_user(s, bad):
+    s.a.call("look", value=True)
+    s.wait(2)
+    s.fault("stop", "keeper", head=0)
+    s.wait(4)
+    s.a.call("look", value=not bad)
+
+
 @story("fair-shares")
 def newcomer_starves(s, bad):
     s.b.call("hoard", takes=0, since=s.now, held=0)
@@ -1937,9 +1946,21 @@ def place_is_kept_for_too_long(s, bad):
     refused_after_a_run_waited(s, 2.1 if bad else 1.9, 9)
 
 
+@pytest.mark.parametrize("bad", [False, True])
+def test_only_one_place_may_be_kept(monkeypatch, bad):
+    monkeypatch.setattr("check_brim.GROUP", 4)  # a story's devices are smaller than a real group
+    s = Story()
+    refused_after_a_run_waited(s, 0.5, 9, 11 + bad)
+    assert bool(judge(s.history())["last-blocks-granted"].violations) == bad
+
+
 @story("last-blocks-granted")
-def more_than_one_place_is_kept(s, bad):
-    refused_after_a_run_waited(s, 0.5, 9, 12 + bad)
+def place_is_kept_for_a_run_that_was_retried_too_late(s, bad):
+    fill_but_for(s, 9, 14)
+    for pause in (0, 1.1 if bad else 0.9):
+        s.wait(pause)
+        s.b.fail_claim("Refused", "fragmented", count=2, contiguous=True)
+    s.b.fail_claim("Refused", "full")
 
 
 def refused_within_its_share(s, rival_has):

@@ -159,10 +159,20 @@ def long_outages(turn):
 
 
 def restart_keeper(turn):
+    """The check needs a hit just before, and a look by the same user at least 2 s after."""
+    user = turn.stage.living(CACHE_HEAD, "cache")[0]
+
+    def await_more(op, count):
+        count += user.has_noted(op)
+        wait_until(lambda: user.has_noted(op) >= count, 120, f"the cache's user notes `{op}`")
+
+    await_more("found", 1)
     with turn.fault("stop", "keeper", head=CACHE_HEAD):
         turn.stage.keeper.terminate()
         turn.stage.keeper.wait()
         turn.stage.start_keeper()
+    time.sleep(2)
+    await_more("look", 2)  # so the first has ended
 
 
 def pause_keeper(turn):

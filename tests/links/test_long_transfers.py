@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenure
-from faults import claim_when_free, paused
+from faults import paused, when_granted
 from harness import wait_until
 
 BLOCKS = 16
@@ -67,7 +67,7 @@ def test_a_writer_that_stops_midway_delays_no_fence_and_leaves_the_next_owner_ze
     wait_until(lambda: stores_of(pool, 0) > 24)
     getattr(writer, fault)()
     pool.tenure("fence", 0)
-    claim = claim_when_free(pool.connect(1), BLOCKS)
+    claim = when_granted(pool.connect(1).claim, BLOCKS)
     if fault == "pause":
         writer.resume()
         writer.finish()

@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 import tenure
-from faults import claim_when_free, paused
+from faults import paused, when_granted
 from harness import BLOCK, wait_until, watch
 from releases import build, programs_of
 from snapshots import lost_past
@@ -237,7 +237,7 @@ def test_a_writer_that_stops_midway_delays_no_fence_and_leaves_the_next_owner_ze
     getattr(writer, fault)()
     pool.tenure("fence", 0)
     worker = pool.connect(1)
-    claim, buffer = claim_when_free(worker, BLOCKS), worker.buffer(SIZE)
+    claim, buffer = when_granted(worker.claim, BLOCKS), worker.buffer(SIZE)
     if fault == "pause":
         writer.resume()
         with pytest.raises(tenure.Fenced):

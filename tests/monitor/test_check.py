@@ -5,7 +5,6 @@ import re
 import pytest
 
 import tenure
-from faults import rejections
 from harness import wait_until
 from monitoring import address, beside, elsewhere, get, leak, scatter, wait_ready
 
@@ -141,7 +140,7 @@ def test_a_host_checks_itself_with_its_own_key(configure, tmp_path):
     on_host = elsewhere(cluster, tmp_path / "host", "head-1.key")
     assert "--head HOST" in on_host("check").stderr
     assert "LEAK on host-1" in on_host("check", "--head", 1).stdout
-    assert rejections(cluster) == []
+    assert cluster.status()["devices"][0]["rejections"] == 0
 
 
 @pytest.mark.parametrize("has_written", [False, True])

@@ -9,7 +9,6 @@ import urllib.parse
 import pytest
 
 import tenure
-from faults import rejections
 from harness import BLOCK, BUILD, ROOT, Daemon, run, wait_until
 from monitoring import HOSTILE, address, beside, get, get_json, leak, wait_ready
 from tenure.cache import Cache
@@ -60,12 +59,11 @@ class Prometheus:
         answer = get_json(self.address, "/api/v1/query?" + urllib.parse.urlencode({"query": expression}))
         return answer["data"]["result"]
 
-    def values(self, expression):
-        return [float(series["value"][1]) for series in self.query(expression)]
-
     def expect(self, expression, value):
-        what = f"{expression} is {value}, not {self.values(expression)}"
-        wait_until(lambda: self.values(expression) == [value], timeout=60, what=what)
+        def values():
+            return [float(series["value"][1]) for series in self.query(expression)]
+
+        wait_until(lambda: values() == [value], timeout=60, what=f"{expression} is {value}, not {values()}")
 
     def fires(self, *alerts):
         for alert in alerts:
@@ -103,16 +101,11 @@ def test_prometheus_follows_the_pool_and_its_workers(configure):
     }.items():
         prometheus.expect(expression, value)
     assert prometheus.query("tenure_worker_up")[0]["metric"]["worker"] == HOSTILE
-    assert prometheus.alerts() <= ({"TenureAccessesRejected"} if cluster.log("--rejected") else set())
-    assert rejections(cluster) == []
+    assert prometheus.alerts() == set()
 
     with pytest.raises(tenure.NotOwner):
         cluster.connect(1).store(claims[0].blocks[0] * BLOCK, b"x")
-    wait_until(
-        lambda: prometheus.values("tenure_device_rejections_total > 0") == [len(cluster.log("--rejected"))],
-        timeout=60,
-    )
-    assert len(rejections(cluster)) == 1
+    prometheus.expect("tenure_device_rejections_total", 1)
     prometheus.expect('ALERTS{alertname="TenureAccessesRejected", alertstate="firing"}', 1)
 
     cluster.tenure("fence", 0)

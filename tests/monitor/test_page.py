@@ -1,7 +1,6 @@
 """The live page, in a real browser."""
 
 import itertools
-import re
 import time
 
 import pytest
@@ -9,7 +8,6 @@ from selenium.webdriver import ActionChains
 
 import tenure
 from browser import open_browser
-from faults import rejections
 from harness import BLOCK, wait_until
 from monitoring import HOSTILE, address, get, wait_ready
 
@@ -18,8 +16,7 @@ const canvas = document.getElementById(arguments[0]);
 const image = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
 return [...new Set(new Uint32Array(image.data.buffer))];
 """
-REJECTION = "f2b84bff"
-MARKS = {"ff6b6bff", "57c785ff", REJECTION}  # the others are a fence and a sweep
+MARKS = {"ff6b6bff", "57c785ff", "f2b84bff"}  # a fence, a sweep and a rejection
 
 
 @pytest.fixture
@@ -40,20 +37,6 @@ def shows(browser, selector, *parts):
     wait_until(
         lambda: all(part in text(browser, selector) for part in parts), what=f"{selector} shows {parts}"
     )
-
-
-def listed_rejections(browser):
-    counts = re.findall(r"(?:(1) access|([2-9]|\d\d+) accesses) rejected", text(browser, "#events"))
-    return sum(int(one or more) for one, more in counts)
-
-
-def shows_the_rejection_of(access, cluster, browser):
-    """The page and the log also have each beat that a stalled device has reached too late."""
-    before = listed_rejections(browser)
-    with pytest.raises(tenure.NotOwner):
-        access()
-    wait_until(lambda: before < listed_rejections(browser) <= len(cluster.log("--rejected")))
-    assert len(rejections(cluster)) == 1
 
 
 def test_the_page_follows_the_pool(configure, browser):
@@ -79,8 +62,10 @@ def test_the_page_follows_the_pool(configure, browser):
     ActionChains(browser).move_to_element_with_offset(area, 5 - area.size["width"] // 2, int(down)).perform()
     shows(browser, "#map-detail", f"From block {held}: host-1 2 MiB")
 
-    assert MARKS & colours(browser, "timeline") <= ({REJECTION} if cluster.log("--rejected") else set())
-    shows_the_rejection_of(lambda: cluster.connect(0).store(held * BLOCK, b"x"), cluster, browser)
+    assert not MARKS & colours(browser, "timeline")
+    with pytest.raises(tenure.NotOwner):
+        cluster.connect(0).store(held * BLOCK, b"x")
+    shows(browser, "#events", "1 access rejected")
     cluster.tenure("ban", 1)
     shows(browser, "#events", "host-1 fenced (ban), losing 3 GiB", "host-1: 3 GiB free")
     shows(browser, "#hosts [data-head='1']", "banned")

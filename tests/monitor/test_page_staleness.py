@@ -1,15 +1,13 @@
 """The live page blames nobody falsely, and marks whatever is partial or old."""
 
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from selenium.webdriver import ActionChains
-from test_page import browser, shows, shows_the_rejection_of, text  # noqa: F401
+from test_page import browser, shows, text  # noqa: F401
 
 import tenure
-from faults import rejections
 from harness import wait_until
 from monitoring import address, get_json, wait_ready
 
@@ -162,13 +160,12 @@ def test_a_long_name_wraps_on_a_wide_screen_and_the_legend_returns(view):
 
 def test_rejections_outlast_their_device_and_hosts_are_unknown_with_no_device(view):
     cluster, page = view(devices=2)
-    shows_the_rejection_of(lambda: cluster.connect(0).load(1500 * tenure.BLOCK_SIZE, 1), cluster, page)
-    shows(page, "#events", "rejected on device 1")
+    with pytest.raises(tenure.NotOwner):
+        cluster.connect(0).load(1500 * tenure.BLOCK_SIZE, 1)
+    shows(page, "#events", "1 access rejected")
     cluster.tenure("device", "remove", 1)
     shows(page, "#daemons", "removed")
-    total = int(re.search(r"Rejected accesses(\d+)", text(page, "#totals"))[1])
-    assert 1 <= total <= len(cluster.log("--rejected"))
-    assert len(rejections(cluster)) == 1
+    assert "Rejected accesses1" in text(page, "#totals")
     silent = "data.status.unreachable = [0]; delete data.status.devices[0].free"
     assert page.execute_script(REDRAW + "return byId('host-count').textContent", silent) == "unknown"
 

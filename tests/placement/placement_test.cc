@@ -17,6 +17,24 @@ class Scaled : public testing::TestWithParam<unsigned> {
     for (bench::Phase& phase : workload.phases) phase.rate /= GetParam();
     return workload;
   }
+
+  // A full pool is asked for 300,000 inserts in one second, and then for its usual 24,000 a second.
+  static std::map<std::string, PhaseFigures> play_burst(unsigned shared_packets_per_second) {
+    bench::Workload workload = load("inserts/overload.toml");
+    std::erase_if(workload.phases, [](const bench::Phase& phase) { return phase.name == "joining"; });
+    for (bench::Phase& phase : workload.phases) {
+      phase.absent_hosts = 0;
+      if (phase.name == "full" || phase.name == "overload") phase.seconds = 1;
+      if (phase.name == "overload") phase.rate *= 2;
+    }
+    std::map<std::string, PhaseFigures> phases;
+    play(workload,
+         {.packets_per_second = 70000,
+          .reserves = true,
+          .shared_packets_per_second = shared_packets_per_second / GetParam()},
+         [&](const PhaseFigures& phase) { phases[phase.name] = phase; });
+    return phases;
+  }
 };
 
 TEST_P(Scaled, EvictingWorkersKeepUpInAFullPoolThoughDevicesQueueAndOneIsSlow) {
@@ -110,6 +128,27 @@ TEST_P(Scaled, ExpectedToFailANewcomerGetsItsShareThoughWorkersCanSendLessThanTh
       play(workload, {.packets_per_second = 70000, .reserves = true, .shared_packets_per_second = 6000})
           .back();
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(joining.last_host_held, 0.9), "");
+}
+
+TEST_P(Scaled, APoolHasRecoveredTwoSecondsAfterABurst) {
+  std::map<std::string, PhaseFigures> phases = play_burst(80000);
+  EXPECT_GT(phases["overload"].kinds[0].grants.percentile(0.99), 20ms) << "this is no overload";
+  EXPECT_LT(phases["after"].kinds[0].grants.percentile(0.99), 5ms);
+  EXPECT_LT(phases["after"].unanswered, 100);
+  EXPECT_GT(phases["after"].least_held, 0.95);
+}
+
+// A known issue. It serves less while it works off a backlog than it did while that grew.
+TEST_P(Scaled, ExpectedToFailAPoolWithFewPacketsToSpareRecoversFromABurstAtItsOwnPace) {
+  if (GetParam() == 1) GTEST_SKIP() << "an eighth shows it";
+  std::map<std::string, PhaseFigures> phases = play_burst(28000);
+  const auto granted = [&](const char* phase) { return phases[phase].kinds[0].grants.size(); };
+  ASSERT_LT(phases["full"].unanswered, 100) << "the usual load is too much";
+  ASSERT_GT(phases["full"].least_held, 0.95) << "the usual load is too much";
+  ASSERT_GT(granted("easing") / 2, (granted("after") + phases["after"].unanswered) / 3)
+      << "the pace of the first 2 s could not clear the backlog in 3 s more";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(phases["after"].unanswered, 100), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(phases["after"].least_held, 0.95), "");
 }
 
 TEST_P(Scaled, APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare) {

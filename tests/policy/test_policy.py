@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from faults import claim_until_refused, claim_when_free
+from faults import claim_until_refused, when_granted
 from harness import BLOCK, wait_until
 
 import tenure  # isort: skip
@@ -240,11 +240,11 @@ def test_an_excess_on_one_device_leaves_no_room_on_another_until_it_is_released(
     cluster.managers[1].resume()
     wipe(cluster.devices[claims[0].blocks[0] // 1024])
     cluster.wait_attached()
-    claims = [claim_when_free(worker, 10)]
+    claims = [when_granted(worker.claim, 10)]
     assert claim_until_refused(worker) == ([], "quota")
 
     assert excess.release()
-    claims += [claim_when_free(worker, 50), claim_when_free(worker, 40)]
+    claims += [when_granted(worker.claim, 50), when_granted(worker.claim, 40)]
     assert claim_until_refused(worker) == ([], "quota")
     cluster.audit()
 
@@ -260,7 +260,7 @@ def test_an_added_device_gives_a_host_at_its_quota_no_more(configure):
     assert held.release()
 
     def each_device_has_half():
-        claims = [claim_when_free(worker, 50) for _ in range(2)]
+        claims = [when_granted(worker.claim, 50) for _ in range(2)]
         assert claim_until_refused(worker) == ([], "quota")
         worker.release_many(claims)
         return {claim.blocks[0] // 512 for claim in claims} == {0, 1}

@@ -19,6 +19,20 @@ with tenure.connect(sys.argv[1], head=0) as worker, worker.claim(blocks=2) as cl
     cache.set("key", claim.read(0, 5))
     print((cache.get("key") or b"").decode())
 """
+# Pip names its clone at random, and ccache knows a source by its path.
+CACHED_COMPILER = """#!/usr/bin/env bash
+clone=$(echo "$TMPDIR"/pip-req-build-*)
+ln -sT "$clone" "$TMPDIR/clone" 2>/dev/null
+CCACHE_BASEDIR=$TMPDIR exec ccache "${@//"$clone"/"$TMPDIR/clone"}"
+"""
+
+
+def cached_compiler(folder):
+    folder.mkdir()
+    launcher = folder / "launcher"
+    launcher.write_text(CACHED_COMPILER)
+    launcher.chmod(0o755)
+    return {"CMAKE_CXX_COMPILER_LAUNCHER": str(launcher), "TMPDIR": str(folder)}
 
 
 def users_machine(folder):
@@ -50,7 +64,7 @@ def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp
     run(*git, "commit", "--message", "Snapshot", cwd=ROOT)
 
     outside = {"cwd": tmp_path, "env": {"PYTHONPATH": "", "PIP_NO_INDEX": "1"}}
-    outside["env"] |= users_machine(tmp_path / "conda")
+    outside["env"] |= users_machine(tmp_path / "conda") | cached_compiler(tmp_path / "tmp")
     python = tmp_path / "venv" / "bin" / "python"
     run(sys.executable, "-m", "venv", tmp_path / "venv", **outside)
     run(python, "-m", "pip", "wheel", "--no-cache-dir", f"git+file://{repository}", timeout=1500, **outside)
@@ -76,6 +90,12 @@ def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_p
     run(sys.executable, "-B", "-c", build, tmp_path, cwd=ROOT, **outside)
     run("tar", "-xf", *tmp_path.glob("tenure-*.tar.gz"), cwd=tmp_path)
     (source,) = filter(Path.is_dir, tmp_path.glob("tenure-*"))
+    # As in the Makefile, so that what the release build compiled is used again.
+    outside["env"] |= {
+        "CMAKE_GENERATOR": "Ninja",
+        "CMAKE_CXX_COMPILER_LAUNCHER": "ccache",
+        "CCACHE_BASEDIR": str(source),
+    }
 
     python = tmp_path / "venv" / "bin" / "python"
     run(sys.executable, "-m", "venv", tmp_path / "venv", **outside)

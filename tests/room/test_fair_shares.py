@@ -9,7 +9,7 @@ import time
 import pytest
 
 from evicting import Evicting
-from faults import Unrefused, rejections
+from faults import Unrefused
 from harness import wait_until
 
 import tenure  # isort: skip
@@ -90,7 +90,7 @@ def test_a_host_that_joins_a_full_pool_gets_its_share(configure, habit, devices)
             wait_until(lambda: "share 2 GiB, wants more" in cluster.tenure("status").stdout)
     assert "quota" not in first.reasons | late.reasons
     assert all(request.shortage for request in first.requests)
-    assert rejections(cluster) == []
+    assert cluster.log("--rejected") == []
     cluster.audit()
 
 
@@ -102,7 +102,7 @@ def test_a_host_that_never_answers_gets_its_share_from_one_that_evicts(configure
         with Hoarder(cluster.connect(1)) as late:
             wait_until(lambda: late.held >= 1024)
     assert "quota" not in first.reasons | late.reasons
-    assert rejections(cluster) == []
+    assert cluster.log("--rejected") == []
     cluster.audit()
 
 

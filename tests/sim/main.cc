@@ -137,7 +137,10 @@ int expect_one_to_fail(const Options& options) {
     const auto is_found = [&](const std::string& text) {
       return outcome.failure.find(text) != std::string::npos;
     };
-    caught = caught || (std::ranges::any_of(options.until, is_found) && passes_in(options.control, seed));
+    if (!caught && std::ranges::any_of(options.until, is_found) && passes_in(options.control, seed)) {
+      caught = true;
+      fmt::print("Caught by seed {}\n", seed);
+    }
     return !caught;
   });
   if (!caught) fmt::print("No seed failed with: {}\n", fmt::join(options.until, " or "));

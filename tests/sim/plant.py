@@ -20,13 +20,25 @@ def plant(name: str, bug: dict[str, str], copy: Path) -> None:
     copy.write_text(planted)
 
 
+def remember_seeds(log: str) -> None:
+    text = BUGS.read_text()
+    for test in re.split(r"(?m)^\d+/\d+ Test: planted_", log)[1:]:
+        if caught := re.search(r"Caught by seed (\d+)", test):
+            entry = rf"(?m)^(\[{test.split()[0]}\]\n(?:(?!seed = ).+\n)*)(?:seed = .*\n)?"
+            text = re.sub(entry, rf'\1seed = "{caught[1]}"\n', text)
+    BUGS.write_text(text)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     action = parser.add_mutually_exclusive_group(required=True)
     action.add_argument("--list", choices=["usual", "narrow"], help="print a line for each bug")
     action.add_argument("--plant", nargs=2, metavar=("NAME", "COPY"))
+    action.add_argument("--remember", type=Path, metavar="LOG", help="note the seeds in ctest's LastTest.log")
     options = parser.parse_args()
 
+    if options.remember:
+        remember_seeds(options.remember.read_text(errors="replace"))
     bugs = tomllib.loads(BUGS.read_text())
     if options.plant:
         name, copy = options.plant

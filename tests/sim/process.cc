@@ -34,9 +34,9 @@ void Process::post(Duration delay, Callback callback) {
   });
 }
 
-std::optional<Time> Process::next_wake() const {
+Time Process::next_wake() const {
   const std::optional<Instant> next = next_timer();
-  if (!next) return std::nullopt;
+  if (!next) return Time::max();
   return std::max(next->time_since_epoch() - clock_offset_, paused_until_);
 }
 

@@ -41,7 +41,7 @@ class Process final : public Runtime, public Sleeper {
   std::optional<Head> beats_for;
 
  private:
-  std::optional<Time> next_wake() const override;
+  Time next_wake() const override;
   void wake() override { run_due_timers(); }
 
   Network& network_;

@@ -14,8 +14,8 @@ void Scheduler::run_until(Time end, const std::function<bool()>& done) {
     Time next = events_.empty() ? Time::max() : events_.begin()->first;
     Sleeper* first = nullptr;
     for (Sleeper* sleeper : sleepers_) {
-      if (const auto wake = sleeper->next_wake(); wake && *wake < next) {
-        next = *wake;
+      if (const Time wake = sleeper->next_wake(); wake < next) {
+        next = wake;
         first = sleeper;
       }
     }

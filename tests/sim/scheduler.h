@@ -43,7 +43,7 @@ class Chance {
 class Sleeper {
  public:
   virtual ~Sleeper() = default;
-  virtual std::optional<Time> next_wake() const = 0;
+  virtual Time next_wake() const = 0;  // or Time::max()
   virtual void wake() = 0;
 };
 

@@ -152,6 +152,7 @@ void Cache::set_many(std::span<CacheSet> items, CacheGroup group) {
     group.name = items.back().key;
   cache::Call::run(parts_->options, [&] {
     cache::HostAccess& host = parts_->host();
+    host.announce_sets(parts_->options);
     if (parts_->shared) {
       parts_->shared->set(host, items, group);
     } else {

@@ -14,12 +14,20 @@ std::string name_for(CacheEvent event, const auto& id, std::string_view label) {
 
 }  // namespace
 
+UserCounts::Space& UserCounts::space_of(const CacheOptions& options) {
+  const bool has_place = spaces_.size() < kMostCountedNamespaces || spaces_.contains(options.name_space);
+  return has_place ? spaces_[options.name_space] : spaces_[std::string(kOtherNamespaces)];
+}
+
+void UserCounts::name(const CacheOptions& options) {
+  const MutexLock lock(mutex_);
+  space_of(options);
+}
+
 void UserCounts::add(const CacheOptions& options, CacheEvent event, uint64_t count) {
   if (count == 0) return;
   const MutexLock lock(mutex_);
-  const bool has_place = spaces_.size() < kMostCountedNamespaces || spaces_.contains(options.name_space);
-  Space& space = has_place ? spaces_[options.name_space] : spaces_[std::string(kOtherNamespaces)];
-  space.counts[raw(event)] += count;
+  space_of(options).counts[raw(event)] += count;
 }
 
 void UserCounts::report(Worker& worker, const Index* index) {

@@ -12,6 +12,8 @@ namespace tenure::cache {
 // Any thread may use it.
 class UserCounts {
  public:
+  // The next report names the namespace, even if it has no count yet.
+  void name(const CacheOptions& options);
   void add(const CacheOptions& options, CacheEvent event, uint64_t count);
   // For one thread at a time. `index` may be null.
   void report(Worker& worker, const Index* index);
@@ -21,6 +23,8 @@ class UserCounts {
     std::array<uint64_t, kCacheEvents.size()> counts{};
     uint64_t named_in = 0;  // the index whose ids for it the agent has
   };
+
+  Space& space_of(const CacheOptions& options) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
   std::map<std::string, Space> spaces_ ABSL_GUARDED_BY(mutex_);

@@ -61,6 +61,8 @@ class HostAccess {
                   uint64_t remote = 0);
   void count_gets(const CacheOptions& options, const Index* index, std::span<const CacheGet> items,
                   uint64_t remote = 0);
+  // A long batch evicts well before it is counted.
+  void announce_sets(const CacheOptions& options) { counts_.name(options); }
   void count_sets(const CacheOptions& options, std::span<const CacheSet> items);
 
   // Null while the keeper is out of reach; it may also throw. Closing a link abandons its unfinished

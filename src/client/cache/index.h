@@ -124,6 +124,8 @@ class Index {
     const uint32_t end = entries_used();
     for (EntryId id{1}; raw(id) < end; id = id + 1) visit(id, entry(id).state.load());
   }
+  // Whether one of its devices has left the keeper without an answer for longer than that.
+  bool is_silent(const Location& location, Duration patience) const;
 
  private:
   friend class IndexEditor;
@@ -153,7 +155,6 @@ class Index {
   uint64_t time_of_use() const;
   // The key's entries, newest first.
   SeenEntries walk(const HashedKey& name) const;
-  bool is_silent(const Location& location, Duration patience) const;
   void invalidate(EntryRef ref) const;
   void invalidate_older(EntryRef ref) const;
   // Applies `change` to the state. False if the entry has been reused.

@@ -12,6 +12,7 @@
 
 #include "client/cache/host_socket.h"
 #include "client/cache/sessions.h"
+#include "client/cache/sharing/enrolment.h"
 #include "core/net/socket.h"
 
 namespace tenure::cache {
@@ -160,15 +161,20 @@ class Keeper {
  private:
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
-  // Only the offers keep the host on the rolls between two keepers.
   std::map<BlockId, Permit> take_over(Worker& worker) {
     std::vector<EntryRef> shared;
     index_->for_each_entry([&](EntryId id, uint64_t word) {
       if (state::is_visible(word) && is_shared(index_->entry(id).space)) shared.emplace_back(id, word);
     });
-    const bool is_refused = !shared.empty() && !std::exchange(is_enrolled_, true) && !enrol(worker);
-    std::map<BlockId, Permit> held = holder_.take_over();
-    if (is_refused) std::ranges::for_each(shared, [this](EntryRef value) { index_->withdraw(value); });
+    if (shared.empty()) return holder_.take_over([] { return std::vector<Era>(); });
+    is_enrolled_ = true;
+    Enrolment enrolment(worker);
+    std::map<BlockId, Permit> held = holder_.take_over([&enrolment] { return enrolment.step(); });
+    for (const EntryRef value : shared) {
+      index_->for_each_piece(index_->entry(value.id()), [&](ValuePiece piece) {
+        if (enrolment.was_refused(index_->permit(piece.block()).era)) index_->withdraw(value);
+      });
+    }
     return held;
   }
 

@@ -10,8 +10,15 @@ void load_values(HostAccess& host, const HostAccess::IndexAndWorker& view, const
                  const KeyNames& names, std::span<CacheGet* const> items);
 
 void get_values(HostAccess& host, const CacheOptions& options, std::span<CacheGet> items);
-// Where those shared values lie whose devices still let the host load. REQUIRES: an index, or no names.
-std::vector<std::optional<Location>> find_loadable(HostAccess& host, const HostAccess::IndexAndWorker& view,
-                                                   Duration patience, std::span<const HashedKey> names);
+
+struct OwnValue {
+  size_t at = 0;  // among a call's keys
+  Location location;
+};
+
+// Those of the shared values whose devices still let the host load.
+std::vector<OwnValue> loadable_among(HostAccess& host, const HostAccess::IndexAndWorker& view,
+                                     Duration patience, const KeyNames& names,
+                                     std::span<const std::string_view> keys, std::vector<OwnValue> values);
 
 }  // namespace tenure::cache

@@ -19,6 +19,16 @@ constexpr size_t kEvictionsGrowBy = 4;
 constexpr Duration kTryAgainAfter = 100ms;
 // Or a device that is gone for good would keep a drain from ending.
 constexpr Duration kLongestOutage = 30s;
+// A claim passes over the device that it favours while that seems full or slow, and a device that has
+// refused the keeper is asked again only after 2 s.
+constexpr Duration kMisplacedForAtMost = 5s;
+
+std::optional<Era> first_undrained(std::span<const Era> eras, const library::GrantReader::Devices& devices) {
+  for (const Era era : eras) {
+    if (devices.drains.contains(raw(era)) && !devices.drains.at(raw(era))) return era;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -55,7 +65,10 @@ bool Relocation::step() {
     const std::vector<Era> eras = holder_.eras();
     const auto other =
         std::ranges::find_if(eras, [this](Era era) { return raw(era) != frozen_[0].from.era; });
-    holder_.set_usual_device(other == eras.end() ? std::nullopt : std::optional(*other));
+    std::optional<Era> target =
+        first_undrained(lender_.confinement(), library::GrantReader::survey(worker_, added_at_));
+    if (!target && other != eras.end()) target = *other;
+    holder_.set_usual_device(target);
     copying_ = std::async(copy, std::ref(worker_), std::exchange(frozen_, {}));
   } else if (!written_to.empty() && now > frozen_at_ + kWritersFinishWithin) {
     store_.evict_blocks(written_to);
@@ -83,7 +96,28 @@ Relocation::Moves Relocation::copy(Worker& worker, Moves moves) {
   return moves;
 }
 
+// A shared value may lie only on a device that has the keeper on its roll.
+void Relocation::keep_within_reach_of_deletes(Moves& moves) {
+  const Standing standing = lender_.standing();
+  const Instant now = Instant::clock::now();
+  // Once it has waited in vain, the next blocks do not wait again.
+  const bool may_do_better = now < moved_at_ + kMisplacedForAtMost && now > made_way_at_ + kRoomComesWithin;
+  for (Move& move : moves) {
+    if (!move.copy || !still_holds(move) || !store_.has_shared_values()) continue;
+    const Era era{move.copy->permit(0).era};
+    if (std::ranges::count(standing.enrolled, era) > 0) continue;
+    if (std::ranges::count(standing.refusing, era) > 0 && !may_do_better) {
+      store_.evict_shared_values_in(move.id);
+      made_way_at_ = now;
+    } else {
+      move.copy.reset();
+      moves.front().failed = true;
+    }
+  }
+}
+
 void Relocation::finish(Moves moves) {
+  keep_within_reach_of_deletes(moves);
   const Instant now = Instant::clock::now();
   const bool found_room = moves.front().copy.has_value();
   if (std::exchange(moves.front().failed, false)) outage_at_ = now;

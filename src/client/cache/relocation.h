@@ -8,13 +8,14 @@
 #include <future>
 
 #include "client/cache/block_holder.h"
+#include "client/cache/sharing/lender.h"
 
 namespace tenure::cache {
 
 class Relocation {
  public:
-  Relocation(Worker& worker, BlockHolder& holder, Store& store)
-      : worker_(worker), holder_(holder), store_(store) {}
+  Relocation(Worker& worker, BlockHolder& holder, Store& store, const Lender& lender)
+      : worker_(worker), holder_(holder), store_(store), lender_(lender) {}
 
   // REQUIRES: the coldest come first.
   void add(std::span<const BlockId> ids);
@@ -32,6 +33,7 @@ class Relocation {
 
   static Moves copy(Worker& worker, Moves moves);
   bool still_holds(const Move& move) const { return store_.holds(move.id, move.from); }
+  void keep_within_reach_of_deletes(Moves& moves);
   void finish(Moves moves);
   void drop_undrained();
   void evict_coldest();
@@ -39,6 +41,7 @@ class Relocation {
   Worker& worker_;
   BlockHolder& holder_;
   Store& store_;
+  const Lender& lender_;
   std::deque<Move> waiting_;  // the coldest first
   Moves frozen_;              // until their writers have finished
   Instant frozen_at_{};

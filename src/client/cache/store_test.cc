@@ -87,6 +87,41 @@ TEST(Store, KeepsValuesApartAndLeaksNothingThroughRandomSteps) {
   }
 }
 
+TEST(Store, MakesRoomForSharedValuesWhereTheyAreConfined) {
+  TestCache cache;
+  for (const char key : std::string("abcdefgh")) ASSERT_TRUE(cache.set({&key, 1}, kBlockBytes));
+  const auto set_shared = [&cache](uint64_t key) {
+    const std::optional<EntryRef> reserved =
+        cache.store->reserve({{key, key}, shared_id(1)}, 2 * kBlockBytes);
+    if (!reserved) return false;
+    cache.index->for_each_piece(cache.index->entry(reserved->id()), [&](ValuePiece piece) {
+      EXPECT_EQ(cache.store->era_of(piece.block()), Era{2});
+    });
+    cache.finish(*reserved);
+    return true;
+  };
+  cache.store->confine_shared_values({Era{2}});
+  EXPECT_FALSE(set_shared(1) || set_shared(2));  // that era grants nothing
+  EXPECT_EQ(cache.present("abcdefgh"), "bcdefgh");
+  cache.supply.second_era = Era{2};
+  cache.store->tend();
+  EXPECT_TRUE(set_shared(1) && set_shared(2));
+  EXPECT_EQ(cache.present("abcdefgh"), "efgh");
+  for (uint64_t key = 3; key < 20; ++key) EXPECT_TRUE(set_shared(key));
+  EXPECT_EQ(cache.store->values(), 4);
+}
+
+TEST(Store, GivesUpOneBlockForASharedValueThatCannotFitWhereItIsConfined) {
+  TestCache cache;
+  for (const char key : std::string("abcdefgh")) ASSERT_TRUE(cache.set({&key, 1}, kBlockBytes));
+  cache.store->confine_shared_values({Era{2}});  // which grants nothing
+  for (uint64_t key = 1; key < 4; ++key) {
+    EXPECT_FALSE(cache.store->reserve({{key, key}, shared_id(1)}, 7 * kBlockBytes));
+    cache.store->tend();
+  }
+  EXPECT_EQ(cache.present("abcdefgh"), "bcdefgh");
+}
+
 TEST(Store, EvictsInExactOrderOfUse) {
   constexpr size_t kRoom = 4096;  // more than one pass over the index collects
   TestCache cache;

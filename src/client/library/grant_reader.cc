@@ -31,6 +31,10 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     devices.all_read = survey.has_read(router.serving(), since);
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
     devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
+    if (router.answering().any() && survey.has_read(router.answering(), since)) {
+      const std::optional<worker::Survey::Quota> shown = survey.quota(router.answering(), since);
+      devices.host_is_drained = shown && shown->blocks == 0;
+    }
     for (const size_t device : worker::members(router.live())) {
       if (survey.has_read(worker::DeviceSet().set(device), since))
         devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];
@@ -38,6 +42,10 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     survey.refresh(router.serving(), std::max(since, router.runtime().now() - kReadingLasts));
     return devices;
   });
+}
+
+void GrantReader::accept_only_in(const Worker& worker, const std::set<uint64_t>& eras) {
+  worker.engine_->with_core([&eras](worker::WorkerCore& core) { core.extents().accept_only_in(eras); });
 }
 
 void GrantReader::favour(const Worker& worker, std::optional<uint64_t> era) {

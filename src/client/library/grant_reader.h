@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/protocol/grant.h"
 #include "tenure/tenure.h"
@@ -16,13 +17,16 @@ struct GrantReader {
   struct Devices {
     bool all_up = false;
     bool all_read = false;
-    bool host_may_hold = false;       // all were read, and its quota is not zero
-    std::map<uint64_t, bool> drains;  // by era, of those that were read
+    bool host_may_hold = false;           // all were read, and its quota is not zero
+    std::optional<bool> host_is_drained;  // by those that answer, once they were read
+    std::map<uint64_t, bool> drains;      // by era, of those that were read
   };
   // What the devices have shown to readings that were sent since then. It sends for newer ones.
   static Devices survey(const Worker& worker, std::chrono::steady_clock::time_point since);
   // The worker's claims try the device of that era first, until the next call.
   static void favour(const Worker& worker, std::optional<uint64_t> era);
+  // The worker's accepts pass over the offers of other eras, until the next call.
+  static void accept_only_in(const Worker& worker, const std::set<uint64_t>& eras);
 };
 
 }  // namespace tenure::library

@@ -52,6 +52,8 @@ class ManagerPort {
   HeadsMirror mirror;  // of that
   // The reader's device_time() when it last lagged behind the others. A later one shows that it is only slow.
   std::optional<DeviceTime> late_at;
+  // How long the device steadily takes to answer, if that is known. A pinned channel allows for it.
+  Duration lag{};
 
  private:
   const Credential credential_;

@@ -16,12 +16,6 @@ constexpr Duration kSpin = 60us;
 constexpr int kTrimAfterMs = 1000;
 constexpr Duration kNoteInterval = 5ms;
 
-Duration cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return 1s * time.tv_sec + 1ns * time.tv_nsec;
-}
-
 }  // namespace
 
 LinkThread::LinkThread(std::shared_ptr<Conversation> conversation, SpareCores& cores,
@@ -83,7 +77,7 @@ void LinkThread::run() {
   PollTime poll_time(kSpin);
   Instant moved_at;
   Instant noted_at = steady_now();
-  Duration noted_cpu = cpu_time();
+  Duration noted_cpu = thread_cpu_time();
   while (!stopping_) {
     const Duration waited = steady_now() - moved_at;
     const bool moved = look(0) && step();
@@ -95,7 +89,7 @@ void LinkThread::run() {
     }
     const bool stays_awake = moved || (now < moved_at + poll_time.get() && spinner.allowed(now));
     if (!stays_awake || now >= noted_at + kNoteInterval) {
-      const Duration cpu = cpu_time();
+      const Duration cpu = thread_cpu_time();
       cores_.note(now - noted_at, cpu - std::exchange(noted_cpu, cpu));
       if (!stays_awake) sleep();
       noted_at = steady_now();

@@ -12,6 +12,13 @@ namespace tenure::net {
 
 inline Instant steady_now() { return std::chrono::steady_clock::now(); }
 
+// How long this thread has had a core. It takes a system call.
+inline Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return 1s * time.tv_sec + 1ns * time.tv_nsec;
+}
+
 // A poller yields now and then, since the peer that it waits for may be waiting for its core. If the core
 // goes to a thread that keeps it, polling is worse than sleeping, for only a sleeper is woken ahead of
 // such a thread. So it then stops for a while, and for longer each time.

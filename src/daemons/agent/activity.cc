@@ -5,12 +5,8 @@
 namespace tenure::agent {
 namespace {
 
-struct CacheCount {
-  size_t event = 0;
-  std::string id;
-  std::string name;
-  uint64_t rise = 0;
-};
+// The keeper can tell of evictions a moment before any user has named their namespace.
+constexpr Duration kNameComesWithin = 10s;
 
 std::optional<CacheCount> parse_name(const std::string& text) {
   if (!text.starts_with(kCacheCountPrefix)) return std::nullopt;
@@ -35,10 +31,10 @@ uint64_t Activity::Seen::rise(const std::string& name, uint64_t count) {
   return inherited ? 0 : more;
 }
 
-void Activity::add(const std::map<Use, const Json*>& answers, const State& state) {
+void Activity::add(const std::map<Use, const Json*>& answers, const State& state, Instant now) {
   ++round_;
   std::map<Use, Seen> before = std::exchange(seen_, {});
-  std::vector<CacheCount> counts;
+  std::vector<CacheCount> counts = std::exchange(unnamed_, {});
   for (const auto& [slot, member] : state.members) {
     Seen& seen = seen_[member.use] = std::move(before[member.use]);
     if (!answers.contains(member.use)) continue;
@@ -60,6 +56,11 @@ void Activity::add(const std::map<Use, const Json*>& answers, const State& state
     if (!count.id.empty() && !count.name.empty()) names_[count.id] = count.name;
   }
   for (CacheCount& count : counts) {
+    count.came_at = std::min(count.came_at, now);
+    if (count.name.empty() && !names_.contains(count.id) && now < count.came_at + kNameComesWithin) {
+      if (count.rise > 0) unnamed_.push_back(std::move(count));
+      continue;
+    }
     if (count.name.empty()) count.name = names_.contains(count.id) ? names_.at(count.id) : kOtherNamespaces;
     // The keeper's counts outlive their namespace, and must not keep its place.
     if (count.rise > 0 || count.event <= raw(CacheEvent::kFailed))

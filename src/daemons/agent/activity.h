@@ -10,13 +10,21 @@
 
 namespace tenure::agent {
 
+struct CacheCount {
+  size_t event = 0;
+  std::string id;
+  std::string name;
+  uint64_t rise = 0;
+  Instant came_at = Instant::max();
+};
+
 class Activity {
  public:
   // What the members of `state` have done until their first answers is left out: an earlier agent counted it.
   explicit Activity(const State& state);
 
   // Takes the members' answers on the topic "metrics". One that makes no sense counts for nothing.
-  void add(const std::map<Use, const Json*>& answers, const State& state);
+  void add(const std::map<Use, const Json*>& answers, const State& state, Instant now);
   Json totals() const;
 
  private:
@@ -35,6 +43,7 @@ class Activity {
 
   std::map<Use, Seen> seen_;
   std::map<std::string, std::string> names_;  // by id
+  std::vector<CacheCount> unnamed_;
   std::map<std::string, Space> spaces_;
   std::map<size_t, uint64_t> busy_;
   uint64_t round_ = 0;

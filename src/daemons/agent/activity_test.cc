@@ -12,12 +12,12 @@ State with_members(size_t first, size_t count) {
 }
 
 // Of the workers from `first` on, which are then all that the host has.
-Json totals_after(Activity& activity, size_t first, const std::vector<std::string>& texts) {
+Json totals_after(Activity& activity, size_t first, const std::vector<std::string>& texts, Duration at = {}) {
   std::vector<Json> parsed(texts.size());
   std::map<Use, const Json*> answers;
   for (size_t at = 0; at < texts.size(); ++at)
     answers[Use{first + at}] = &(parsed[at] = Json::parse(texts[at]));
-  activity.add(answers, with_members(first, texts.size()));
+  activity.add(answers, with_members(first, texts.size()), Instant(at));
   return activity.totals();
 }
 
@@ -42,9 +42,20 @@ TEST(Activity, LeavesOutWhatAnEarlierAgentCounted) {
 TEST(Activity, NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft) {
   Activity activity({});
   totals_after(activity, 1, {R"({"counts": {"cache:full:7:": 1}})", R"({"counts": {"cache:miss:7:a": 0}})"});
-  const Json totals = totals_after(activity, 1, {R"({"counts": {"cache:full:7:": 3, "cache:lost:8:": 1}})"});
+  const std::string keeper = R"({"counts": {"cache:full:7:": 3, "cache:lost:8:": 1}})";
+  totals_after(activity, 1, {keeper});
+  const Json totals = totals_after(activity, 1, {keeper}, 10s);
   EXPECT_EQ(totals["cache"]["a"]["full"], 3);
   EXPECT_EQ(totals["cache"]["(other)"]["lost"], 1);
+}
+
+TEST(Activity, NamesEvictionsThatComeBeforeTheirName) {
+  Activity activity({});
+  const std::string keeper = R"({"counts": {"cache:full:7:": 2}})";
+  for (const Duration at : {0s, 3s}) totals_after(activity, 1, {keeper}, at);
+  const Json totals = totals_after(activity, 1, {keeper, R"({"counts": {"cache:miss:7:a": 0}})"}, 60s);
+  EXPECT_EQ(totals["cache"]["a"]["full"], 2);
+  EXPECT_FALSE(totals["cache"].contains("(other)"));
 }
 
 TEST(Activity, GivesThePlacesOfEndedNamespacesToNewOnes) {

@@ -397,7 +397,7 @@ Task<Json> Daemon::ask_workers(std::string topic) {
   }
   Json all = {{"head", head_}};
   if (topic == "metrics") {
-    activity_.add(by_use, agent_.state());
+    activity_.add(by_use, agent_.state(), loop_.now());
     all["totals"] = activity_.totals();
   }
   all["workers"] = std::move(workers);

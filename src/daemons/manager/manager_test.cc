@@ -1,6 +1,7 @@
 // Managers and commands together, on real devices.
 #include "daemons/manager/manager.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/pool/allotments.h"
@@ -20,6 +21,18 @@ struct FakeDisk : ManagerEnvironment {
   }
   control::Policy policy;
   bool full = false;
+};
+
+struct LossyPool : control::TestPool {
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override {
+    const auto usual = lag;
+    if (credential.identity.device != DeviceId{} && std::exchange(loses_pinned_dial, false)) lag.fill(1h);
+    std::unique_ptr<Link> link = TestPool::dial(endpoint, credential, observer);
+    lag = usual;
+    return link;
+  }
+  bool loses_pinned_dial = false;  // the next one
 };
 
 class ManagerTest : public testing::Test {
@@ -60,7 +73,7 @@ class ManagerTest : public testing::Test {
     return worker;
   }
 
-  control::TestPool pool;
+  LossyPool pool;
   FakeDisk disk;
 };
 
@@ -100,6 +113,92 @@ TEST_F(ManagerTest, SweepsWhatItMissedAsSoonAsABrokenLinkIsBack) {
   pool.reset_links();
   rig.fence(worker);
   pool.pass(kPollInterval / 4);
+  EXPECT_EQ(rig.header().free, 1024);
+}
+
+class StarvedDevice : public ManagerTest {
+ protected:
+  // By degrees, so the links that are open learn to wait.
+  void slow_down_to(Duration time) {
+    while (pool.lag[0] < time) {
+      pool.lag[0] = std::min<Duration>(pool.lag[0] + 300ms, time);
+      pool.pass(5s);
+    }
+  }
+  void expect_a_lost_handshake_to_cost_a_second() {
+    rig.fence(worker);
+    pool.loses_pinned_dial = true;
+    for (int waited = 0; waited < 1000 && pool.loses_pinned_dial; ++waited) pool.pass(1ms);
+    pool.pass(900ms);
+    ASSERT_LT(rig.header().free, 1024) << "no handshake was lost";
+    pool.pass(300ms);
+    EXPECT_EQ(rig.header().free, 1024);
+  }
+
+  device::Rig& rig = pool.rigs[0];
+  const std::unique_ptr<Manager> manager = start(disk);
+  const device::Client worker = hold(0, 100);
+};
+
+class StarvedDeviceWithLag : public StarvedDevice, public testing::WithParamInterface<int> {
+ protected:
+  const Duration lag = GetParam() * 1ms;
+};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, StarvedDeviceWithLag, testing::Values(800, 1200, 1900));
+
+TEST_P(StarvedDeviceWithLag, IsSweptInFiveRoundTrips) {
+  slow_down_to(lag);
+  rig.fence(worker);
+  pool.pass(5 * lag + 2 * kPollInterval);
+  EXPECT_EQ(rig.header().free, 1024);
+}
+
+TEST_P(StarvedDeviceWithLag, HasItsSilentHostFenced) {
+  command([](control::Operator& op) { return op.suspend_silence(80s); });
+  slow_down_to(lag);
+  ASSERT_TRUE(is_live_on(0));
+  pool.pass(80s + 3s / kPollInterval * (lag + kPollInterval));  // silence is counted in polls
+  EXPECT_FALSE(is_live_on(0));
+}
+
+TEST_F(StarvedDevice, FencesNobodyWhileNoAgentCouldDialIt) {
+  command([](control::Operator& op) { return op.suspend_silence(80s); });
+  slow_down_to(2200ms);
+  pool.pass(200s);
+  EXPECT_TRUE(is_live_on(0));
+}
+
+TEST_F(StarvedDevice, ALostHandshakeCostsASecondOnceItHasRecovered) {
+  slow_down_to(3s);
+  pool.lag[0] = {};
+  pool.pass(3s + 2 * kPollInterval);
+  expect_a_lost_handshake_to_cost_a_second();
+}
+
+TEST_F(StarvedDevice, ALostHandshakeCostsASecondRightAfterOneSlowPoll) {
+  pool.lag[0] = 900ms;
+  pool.pass(2 * kPollInterval);
+  pool.lag[0] = {};
+  expect_a_lost_handshake_to_cost_a_second();
+}
+
+// A known issue. A sweep's link does not wait so long, and its round trips follow one another.
+TEST_F(StarvedDevice, ExpectedToFailIsSweptInTenSecondsIfItsAnswersTakeThree) {
+  slow_down_to(3s);
+  rig.fence(worker);
+  pool.pass(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, 1024), "");
+}
+
+// A known issue. The polls' own link is given up before any answer has bought it patience.
+TEST_F(StarvedDevice, ExpectedToFailIsSweptIfItsAnswersSuddenlyTakeOverASecond) {
+  pool.lag[0] = 1200ms;
+  pool.pass(5s);
+  rig.fence(worker);
+  pool.pass(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, 1024), "");
+  pool.lag[0] = 800ms;
+  pool.pass(10s);
   EXPECT_EQ(rig.header().free, 1024);
 }
 

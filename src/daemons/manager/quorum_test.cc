@@ -1,5 +1,6 @@
 // Devices and managers that start with an old policy or none, and changes that wait for most managers.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -24,6 +25,14 @@ struct QuorumDisk : ManagerEnvironment {
   control::Policy policy;
   std::vector<control::Policy> past{1};
   std::function<bool(const control::Policy&)> takes = [](const control::Policy&) { return true; };
+};
+
+struct ReroutablePool : control::TestPool {
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override {
+    return TestPool::dial(detour ? Endpoint{std::to_string(*detour)} : endpoint, credential, observer);
+  }
+  std::optional<size_t> detour;  // the server that answers, whatever is dialled
 };
 
 class Quorum : public testing::Test {
@@ -70,7 +79,7 @@ class Quorum : public testing::Test {
     return rig.try_attach(raw(kHead));
   }
 
-  control::TestPool pool;
+  ReroutablePool pool;
   device::Rig& rig = add_server();
   unsigned listed = 0;
   std::array<QuorumDisk, 5> disks;
@@ -343,6 +352,33 @@ TEST_F(Spare, AnOldServerThatIsOutOfReachNeedsForceAndStopsWhenItIsReached) {
   pool.down[0] = false;
   EXPECT_EQ(attach_after(3s), Status::kNotReady);
   EXPECT_FALSE(rig.record(1).tenancy.is_live());
+}
+
+// A known issue. To the managers, the second is the first after a loss of its memory.
+TEST_F(Quorum, ExpectedToFailOnlyOneOfTwoServersAtOneAddressGrantsABlock) {
+  begin(1);
+  const device::Client on_first = rig.worker(1);
+  device::Rig& second = add_server();
+  second.options.index = kFirst;
+  second.options.server = rig.options.server;
+  pool.sites.pop_back();
+  pool.detour = pool.rigs.size() - 1;
+  wipe(1);
+  pool.pass(5s);
+  ASSERT_EQ(second.claim(second.worker(2), 0), Status::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rig.claim(on_first, 0), Status::kOk), "");
+}
+
+// A known issue. To that device, managers that have left it seem dead.
+TEST_F(Quorum, ExpectedToFailADeviceThatWasRemovedWhileOutOfReachAdmitsNoBannedHost) {
+  add_server();
+  begin(1);
+  pool.down[0] = true;
+  ASSERT_TRUE(run(&control::Operator::set_duty, kFirst, control::Duty::kRemoved).saved);
+  pool.sites[0].removed = true;
+  ASSERT_TRUE(ban().complete());
+  ASSERT_EQ(pool.rigs[1].try_attach(raw(kHead)), Status::kBanned);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(attach_after(1min), Status::kOk), "");
 }
 
 TEST_F(Quorum, MemoryThatGetsANewAddressNeedsNoMoveAndNorDoesTheNextThere) {

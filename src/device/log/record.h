@@ -74,11 +74,11 @@ constexpr std::optional<Head> receiver_of(const Record& record) {
 }
 
 // Neither a lost race nor a refusal for lack of room is one. A full cache meets those all day, and they would
-// bury the rest.
+// bury the rest. Nor is a request on a link that was replaced, as any stall of the device leaves behind.
 constexpr bool is_rejection(const Record& record) {
   const Status result = record.result;
   return result != Status::kOk && result != Status::kMismatch && result != Status::kQuota &&
-         result != Status::kDraining && result != Status::kNoMemory;
+         result != Status::kDraining && result != Status::kNoMemory && result != Status::kReplaced;
 }
 
 // An incarnation or a slot's epoch began or ended, or an offer expired.

@@ -195,7 +195,7 @@ TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoQuickOneRefused) {
 }
 
 // A known issue.
-TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused) {
+TEST_F(Crowd, ExpectedToFailManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused) {
   add_hosts(17, 1);
   for (size_t host = 0; host < 16; ++host) hosts[host].most_per_step = kBytesPerStep / 128;
   offer(2, 7s, 16);

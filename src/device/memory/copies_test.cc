@@ -124,6 +124,18 @@ TEST_F(Copies, AnAgentMayResumeUnlessItsPredecessorLives) {
   EXPECT_TRUE(was_fenced_as_a_copy());
 }
 
+TEST_F(Copies, WhatComesLateOnALinkThatWasGivenUpIsNoRejection) {
+  dial(agent_);
+  dial(worker_);
+  Party agents_old = agent_;
+  Party workers_old = worker_;
+  ASSERT_EQ(dial(agent_), Status::kOk);
+  ASSERT_EQ(dial(worker_), Status::kOk);
+  EXPECT_EQ(agents_old.beat(rig_, later()), Status::kReplaced);
+  EXPECT_EQ(workers_old.claim(rig_, 0), Status::kReplaced);
+  EXPECT_EQ(rig_.header().rejections, 0);
+}
+
 TEST_F(Copies, AfterARestartWorkersWaitForAnAgentsMilestoneOrASecond) {
   dial(agent_);
   dial(worker_);

@@ -333,6 +333,10 @@ class RandomDataTest : public DataTest, public testing::WithParamInterface<std::
       const Word seen = std::exchange(words[index], words[index].passed_to(next));
       EXPECT_EQ(owner.swap(layout.table.at(first + index), seen.bits(), words[index].bits()), kOk);
     };
+    const auto is_as_expected = [&](uint64_t offset, uint64_t length) {
+      return text_of(owner.load(block(first) + offset, length).payload()) ==
+             std::string_view(expected).substr(offset, length);
+    };
     for (uint32_t index = 0; index < kBlocks; ++index) pass_to(index, owner.holder());
     unsigned refused = 0;
     for (int step = 0; step < 1000 && !HasFailure(); ++step) {
@@ -345,13 +349,10 @@ class RandomDataTest : public DataTest, public testing::WithParamInterface<std::
         if (status == kOk) expected.replace(offset, length, bytes);
         if (status != kOk) ++refused;
       } else if (dice < 85) {
-        EXPECT_TRUE(owner.load(block(first) + offset, length).text() == expected.substr(offset, length))
-            << step;
+        EXPECT_TRUE(is_as_expected(offset, length)) << step;
       } else if (dice < 98) {
         const uint32_t index = offset / kBlockBytes;
-        EXPECT_TRUE(owner.load(block(first + index), kBlockBytes).text() ==
-                    expected.substr(index * kBlockBytes, kBlockBytes))
-            << step;
+        EXPECT_TRUE(is_as_expected(index * kBlockBytes, kBlockBytes)) << step;
         if (dice % 2 == 0) pass_to(index, Owner());  // or else it is renewed
         pass_to(index, owner.holder());
         std::fill_n(&expected[index * kBlockBytes], kBlockBytes, '\0');

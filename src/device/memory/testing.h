@@ -64,9 +64,8 @@ struct Client {
     return read_as<T>(reply.payload());
   }
   Reply send_store(Address address, ByteView bytes, Word expect = {}) const {
-    Bytes payload(sizeof(Range) + bytes.size());
-    const Range range{address, bytes.size(), expect};
-    std::ranges::copy(bytes, std::ranges::copy(bytes_of(range), payload.begin()).out);
+    Bytes payload = copy_of(bytes_of(Range{address, bytes.size(), expect}));
+    append(payload, bytes);
     return send(Op::kStore, payload);
   }
   Status store(Address address, std::string_view text, Word expect = {}) const {

@@ -19,12 +19,14 @@ class Mirror : public Echo {
                      device::ReplyBuffer& reply, DeviceTime now) override {
     ++begun;
     if (payload.size() >= kPiece) paused.wait(true);
-    if (op == Op::kStore) stored_later_bytes += std::ranges::count(payload, kLater);
+    if (op == Op::kStore && text_of(payload).find(static_cast<char>(kLater)) != std::string_view::npos) {
+      ++stores_of_later_bytes;
+    }
     const bool refuses = op == Op::kFence;
     if (refuses) payload = {};
     const ReplyHeader header{static_cast<uint32_t>(payload.size()), refuses ? Status::kDenied : Status::kOk};
     const std::span frame = reply.prepare(sizeof header + payload.size());
-    std::ranges::copy(payload, std::ranges::copy(bytes_of(header), frame.begin()).out);
+    std::copy_n(payload.begin(), payload.size(), std::ranges::copy(bytes_of(header), frame.begin()).out);
     reply.commit(frame.size());
     return now;
   }
@@ -35,7 +37,7 @@ class Mirror : public Echo {
 
   std::atomic<bool> paused = false;  // for large requests
   std::atomic<size_t> begun = 0;
-  std::atomic<size_t> stored_later_bytes = 0;
+  std::atomic<size_t> stores_of_later_bytes = 0;
 };
 
 struct Caller : Link::Observer {
@@ -97,10 +99,10 @@ class LoansTest : public testing::TestWithParam<std::tuple<Via, bool>> {
     return eventually(loop, [&] { return who.payloads.size() >= count; });
   }
   bool came_back(size_t index) const {
-    return (caller.placed[index] ? places[index] : caller.payloads[index]) == bodies[index];
+    return text_of(caller.placed[index] ? places[index] : caller.payloads[index]) == text_of(bodies[index]);
   }
   void reuse(size_t index) {
-    for (Bytes* bytes : {&bodies[index], &places[index]}) std::ranges::fill(*bytes, kLater);
+    for (Bytes* bytes : {&bodies[index], &places[index]}) std::fill(bytes->begin(), bytes->end(), kLater);
   }
 
   std::mt19937 random{1};
@@ -145,7 +147,7 @@ TEST_P(LoansTest, MemoryThatIsRevokedWhileTheDeviceIsPausedIsLeftAlone) {
   }
   mirror.resume();
   ASSERT_TRUE(await_replies(caller, 64));
-  EXPECT_EQ(mirror.stored_later_bytes, 0);
+  EXPECT_EQ(mirror.stores_of_later_bytes, 0);
   EXPECT_TRUE(places == bodies);
   EXPECT_EQ(caller.link->backlog(), 0);
 }
@@ -161,7 +163,7 @@ TEST_P(LoansTest, MemoryThatIsRevokedAtAnyMomentIsLeftAlone) {
     ASSERT_TRUE(await_replies(caller, index + 1));
     ASSERT_EQ(moved_here + moved_elsewhere, moves);
   }
-  EXPECT_EQ(mirror.stored_later_bytes, 0);
+  EXPECT_EQ(mirror.stores_of_later_bytes, 0);
   EXPECT_TRUE(places == bodies);
 }
 
@@ -182,7 +184,7 @@ TEST_P(LoansTest, ALinkThatIsDestroyedInMidTransferLetsGoOfEverything) {
   for (size_t index = 0; index < 64; ++index) reuse(index);
   ASSERT_TRUE(eventually(loop, [&] { return server->counters().connections[raw(Purpose::kBulk)] == 0; }));
   EXPECT_EQ(caller.payloads.size(), 1);
-  EXPECT_EQ(mirror.stored_later_bytes, 0);
+  EXPECT_EQ(mirror.stores_of_later_bytes, 0);
   EXPECT_TRUE(places == bodies);
   EXPECT_FALSE(loop.awaits_replies());
 }

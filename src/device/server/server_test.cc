@@ -40,9 +40,9 @@ class Scripted : public Echo {
     std::this_thread::sleep_for(1us * order.work_us);
     const ReplyHeader header{.size = static_cast<uint32_t>(order.reply_bytes), .now = now};
     const std::span frame = reply.prepare(sizeof header + header.size);
-    std::ranges::fill(frame, std::byte{});
+    std::fill(frame.begin(), frame.end(), std::byte{});
     std::ranges::copy(bytes_of(header), frame.begin());
-    if (op == Op::kStore) std::ranges::copy(payload, frame.begin() + sizeof header);
+    if (op == Op::kStore) std::copy_n(payload.begin(), payload.size(), frame.begin() + sizeof header);
     reply.commit(frame.size());
     return now + order.delay;
   }

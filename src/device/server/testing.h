@@ -14,6 +14,7 @@
 #include "core/net/loop.h"
 #include "core/net/pipe.h"
 #include "core/net/socket.h"
+#include "core/net/spinner.h"
 #include "core/runtime/channel.h"
 #include "device/server/server.h"
 
@@ -47,12 +48,7 @@ inline bool eventually(net::Loop& loop, const std::function<bool()>& done, Durat
 
 // For a request that must cost more than all its lane's earlier turns, however slow. Sleep is not charged.
 inline void outweigh_earlier_turns() {
-  const auto used = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return 1s * time.tv_sec + 1ns * time.tv_nsec;
-  };
-  for (const Duration enough = 2 * used() + 5ms; used() < enough;) {
+  for (const Duration enough = 2 * net::thread_cpu_time() + 5ms; net::thread_cpu_time() < enough;) {
   }
 }
 

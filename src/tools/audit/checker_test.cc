@@ -199,6 +199,14 @@ TEST_F(Rules, RejectionsAreCountedAndChangeNothing) {
   EXPECT_EQ(checker_.findings().rejections, 2);
 }
 
+TEST_F(Rules, ARequestOnAReplacedLinkIsNoRejectionAndChangesNothing) {
+  store(getting(Status::kReplaced, kBob), 10);
+  cas(getting(Status::kReplaced, kBob), 10, kFree, held_by(kBob));
+  store(kAnn, 10);
+  EXPECT_THAT(broken(), IsEmpty());
+  EXPECT_EQ(checker_.findings().rejections, 0);
+}
+
 TEST_F(Rules, NothingIsAllowedAfterAFence) {
   fence(kAnn);
   store(kAnn, 10);

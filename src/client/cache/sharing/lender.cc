@@ -35,12 +35,15 @@ class Desk : private Lines::Reader {
   ~Desk() override { loans_.on_want(nullptr); }
 
   void serve(const std::stop_token& stop, std::atomic<bool>& bequeathing,
-             const std::function<void(std::vector<uint64_t>)>& note_eras) {
+             const std::function<void(Standing)>& note_standing) {
     const std::stop_callback wake(stop, [this] { ring(); });
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
       lines_.begin({kPatience, kPatience, [stop] { return stop.stop_requested(); }});
-      note_eras(lines_.prompt().any() ? lines_.enrolled_eras() : std::vector<uint64_t>());
+      Standing standing = lines_.standing();
+      if (lines_.prompt().none()) standing.enrolled.clear();
+      note_standing(std::move(standing));
+      warn_of_refusals();
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
         for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
@@ -75,6 +78,12 @@ class Desk : private Lines::Reader {
   };
 
   void ring() const { eventfd_write(bell_.get(), 1); }
+
+  void warn_of_refusals() {
+    const DeviceSet known = std::exchange(refusing_, lines_.refusing());
+    for (const size_t device : members(refusing_ & ~known))
+      spdlog::warn("device {} takes no shared values: {}", device, lines_.refusal_by(device));
+  }
 
   void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) override {
     if (delivery.part == Delivery::Part::kEnded) {
@@ -129,6 +138,7 @@ class Desk : private Lines::Reader {
   const Index& index_;
   Loans& loans_;
   Lines lines_;
+  DeviceSet refusing_;
   HintUpkeep hints_;
   Heir heir_;
   std::optional<Bequest> bequest_;
@@ -142,15 +152,6 @@ class Desk : private Lines::Reader {
 
 }  // namespace
 
-bool enrol(Worker& worker) {
-  const Instant end = Instant::clock::now() + kDefaultOfferLifetime;
-  for (Lines lines(worker, std::nullopt); Instant::clock::now() < end; std::this_thread::sleep_for(kRest)) {
-    lines.begin({kPatience, kPatience, [] { return false; }});
-    if (lines.prompt().any() || lines.refusal()) return lines.prompt().any();
-  }
-  return false;
-}
-
 void Lender::start() {
   try {
     if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Lender::run, this));
@@ -162,22 +163,35 @@ void Lender::start() {
 bool Lender::answers_for(const Location& value) const {
   const MutexLock lock(mutex_);
   for (const PermitRun& run : value.runs) {
-    if (std::ranges::count(eras_, run.permit.era) == 0) return false;
+    if (std::ranges::count(standing_.enrolled, Era{run.permit.era}) == 0) return false;
   }
-  return !eras_.empty();
+  return !standing_.enrolled.empty();
+}
+
+Standing Lender::standing() const {
+  const MutexLock lock(mutex_);
+  return standing_;
+}
+
+std::vector<Era> Lender::confinement() const {
+  const MutexLock lock(mutex_);
+  if (standing_.refusing.empty()) return {};
+  std::vector<Era> eras = standing_.enrolled;
+  for (const Era era : standing_.refusing) std::erase(eras, era);
+  return eras;
 }
 
 void Lender::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lender");
-  const auto note_eras = [this](std::vector<uint64_t> eras) {
+  const auto note_standing = [this](Standing standing) {
     const MutexLock lock(mutex_);
-    eras_ = std::move(eras);
+    standing_ = std::move(standing);
   };
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
       (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_))
-          .serve(stop, bequeathing_, note_eras);
+          .serve(stop, bequeathing_, note_standing);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());
       bequeathing_ = false;

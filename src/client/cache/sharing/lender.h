@@ -3,13 +3,10 @@
 
 #include <thread>
 
+#include "client/cache/sharing/lines.h"
 #include "client/cache/sharing/loans.h"
 
 namespace tenure::cache {
-
-// Puts the keeper on the devices' rolls before it has a lender. It must then start one, or no erasure gets
-// its answer. False if no device has let it listen.
-bool enrol(Worker& worker);
 
 class Lender {
  public:
@@ -21,6 +18,9 @@ class Lender {
   // Whether it listens, and has done so at each of the value's devices in that era. Until then, other hosts
   // might neither get the value nor erase it.
   bool answers_for(const Location& value) const;
+  Standing standing() const;
+  // The eras to which shared values must keep, because other devices refuse it. Empty if none does.
+  std::vector<Era> confinement() const;
   bool has_started() const { return thread_.joinable(); }
   // REQUIRES: no more room will be reserved, since its letters may outlive it.
   void stop() { thread_ = {}; }
@@ -38,7 +38,7 @@ class Lender {
   const Index& index_;
   Loans& loans_;
   mutable Mutex mutex_;
-  std::vector<uint64_t> eras_ ABSL_GUARDED_BY(mutex_);  // none while it listens nowhere
+  Standing standing_ ABSL_GUARDED_BY(mutex_);  // with none enrolled while it listens nowhere
   std::atomic<bool> bequeathing_ = false;
   std::jthread thread_;
 };

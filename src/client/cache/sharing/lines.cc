@@ -85,6 +85,9 @@ class Lines::Line : private Link::Observer {
   std::optional<uint64_t> enrolled_era() const { return enrolled_era_; }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
+  bool is_refused() const {
+    return credential_ && (obstacle_ == Status::kDenied || obstacle_ == Status::kBadRequest);
+  }
   const Layout& layout() const { return layout_; }
 
  private:
@@ -138,8 +141,7 @@ class Lines::Line : private Link::Observer {
 
   void on_close(Status status, FenceCause /*cause*/) override {
     obstacle_ = status;
-    const bool is_refused = status == Status::kDenied || status == Status::kBadRequest;
-    hang_up(is_refused || status == Status::kFenced ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
+    hang_up(is_refused() || status == Status::kFenced ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
   }
 
   void hang_up(Duration rest) {
@@ -211,12 +213,17 @@ uint64_t Lines::pool_bytes() const {
              : (grant_.devices.back().first_block + grant_.devices.back().blocks) * kBlockBytes;
 }
 
-std::vector<uint64_t> Lines::enrolled_eras() const {
-  std::vector<uint64_t> eras;
+Standing Lines::standing() const {
+  Standing standing;
   for (const auto& line : lines_) {
-    if (const std::optional<uint64_t> era = line->enrolled_era()) eras.push_back(*era);
+    if (const std::optional<uint64_t> era = line->enrolled_era()) standing.enrolled.push_back(Era{*era});
+    if (line->is_refused()) {
+      standing.refusing.push_back(Era{line->era()});
+    } else if (line->era() != 0 && line->enrolled_era() != line->era()) {
+      standing.awaited.push_back(Era{line->era()});
+    }
   }
-  return eras;
+  return standing;
 }
 
 std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) const {
@@ -230,19 +237,24 @@ std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) co
 }
 
 std::optional<std::string> Lines::refusal() const {
-  const auto some_device_says = [this](Status status) {
-    return std::ranges::any_of(lines_, [&](const auto& line) { return line->obstacle() == status; });
-  };
-  if (some_device_says(Status::kOk)) return std::nullopt;
-  if (some_device_says(Status::kDenied)) {
-    return fmt::format(
-        "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in every "
-        "device's cluster.toml",
-        raw(head()));
-  }
-  if (some_device_says(Status::kBadRequest))
+  if (std::ranges::find(lines_, Status::kOk, &Line::obstacle) != lines_.end()) return std::nullopt;
+  const DeviceSet devices = refusing();
+  return devices.any() ? std::optional(refusal_by(*members(devices).begin())) : std::nullopt;
+}
+
+DeviceSet Lines::refusing() const {
+  DeviceSet found;
+  for (const size_t device : members(in_pool_)) found[device] = lines_[device]->is_refused();
+  return found;
+}
+
+std::string Lines::refusal_by(size_t device) const {
+  if (lines_[device]->obstacle() != Status::kDenied)
     return "the pool's devices have no pool-wide cache: upgrade them";
-  return std::nullopt;
+  return fmt::format(
+      "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in every "
+      "device's cluster.toml",
+      raw(head()));
 }
 
 DeviceSet& Lines::compared(NamespaceId space) {

@@ -21,6 +21,13 @@ using worker::members;
 
 inline constexpr unsigned kBoxesPerSlot = 8;
 
+// How a box stands with the devices, by their eras.
+struct Standing {
+  std::vector<Era> enrolled;  // the last in which it has listened, of each device
+  std::vector<Era> refusing;  // until an operator mends that
+  std::vector<Era> awaited;   // the rest of those for which it has credentials
+};
+
 class Lines {
  public:
   class Reader {
@@ -55,11 +62,13 @@ class Lines {
   DeviceSet prompt() const;  // where it listens, and no reply is overdue
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
-  std::vector<uint64_t> enrolled_eras() const;  // the last in which it has listened, of each device
+  Standing standing() const;
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
   // Why no device lets it listen, if that takes an operator to mend.
   std::optional<std::string> refusal() const;
+  DeviceSet refusing() const;
+  std::string refusal_by(size_t device) const;  // REQUIRES: it is refusing
 
   // The devices whose epochs for that namespace have been compared since the last connection opened.
   DeviceSet& compared(NamespaceId space);

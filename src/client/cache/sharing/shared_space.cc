@@ -1,7 +1,5 @@
 #include "client/cache/sharing/shared_space.h"
 
-#include <ranges>
-
 #include "client/cache/call.h"
 #include "client/cache/parts.h"
 #include "client/cache/reading.h"
@@ -48,29 +46,15 @@ struct SharedSpace::Batch {
   std::span<const KeyHash> sort_out(Keys keys, Hinted hinted, Duration patience) {
     for (size_t at = first; at < first + count; ++at) {
       const HashedKey name = names.shared(keys[at]);
-      if (hinted != Hinted::kAll && view.index && view.index->find(name, patience)) {
-        here.emplace_back(at, name);
+      const bool looks = hinted != Hinted::kAll && view.index;
+      if (std::optional<Location> location = looks ? view.index->find(name, patience) : std::nullopt) {
+        here.push_back({at, std::move(*location)});
       } else {
         elsewhere.push_back(at);
         hashes.push_back(name.hash);
       }
     }
     return hashes;
-  }
-
-  // No device took part in finding the size of a value that does not fit its buffer.
-  void confirm_misfits(HostAccess& host, std::span<CacheGet> items) const {
-    std::vector<CacheGet*> misfits;
-    std::vector<HashedKey> keys;
-    for (const auto& [at, name] : here) {
-      if (!items[at].size || items[at].loaded) continue;
-      misfits.push_back(&items[at]);
-      keys.push_back(name);
-    }
-    for (size_t next = 0; const auto& location : find_loadable(host, view, lines.waits().timeout, keys)) {
-      std::optional<uint64_t>& size = misfits[next++]->size;
-      if (!location) size.reset();
-    }
   }
 
   // In the order of `elsewhere`. `items` are the call's, if it is a get.
@@ -93,7 +77,7 @@ struct SharedSpace::Batch {
   const KeyNames names;
   const size_t first;  // this and the other places are among the call's keys
   const size_t count;
-  std::vector<std::pair<size_t, HashedKey>> here;
+  std::vector<OwnValue> here;
   std::vector<size_t> elsewhere;
   std::vector<KeyHash> hashes;  // this and the hints are of those elsewhere
   Hints hints;
@@ -180,9 +164,8 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
   const auto load_own = [&](Batch& batch) {
     take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
     std::vector<CacheGet*> own;
-    for (const auto& [at, name] : batch.here) own.push_back(&items[at]);
+    for (const OwnValue& value : batch.here) own.push_back(&items[value.at]);
     load_values(host, batch.view, options_, batch.names, own);
-    batch.confirm_misfits(host, items);
   };
   std::vector<const CacheGet*> fetched;
   const auto load_others = [&](Batch& batch) {
@@ -200,16 +183,14 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
 
 std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {
   std::vector<std::optional<uint64_t>> sizes(keys.size());
-  std::vector<std::optional<Location>> own;
   const auto find_own = [&](Batch& batch) {
-    const auto names = std::views::values(batch.here);
-    own = find_loadable(host, batch.view, batch.lines.patience(), std::vector(names.begin(), names.end()));
+    batch.here =
+        loadable_among(host, batch.view, batch.lines.patience(), batch.names, keys, std::move(batch.here));
   };
   const auto finish = [&](Batch& batch) {
-    for (size_t next = 0; const std::optional<Location>& location : own) {
-      const size_t at = batch.here[next++].first;
-      if (location && use) batch.view.index->touch(location->entry);
-      if (location) sizes[at] = location->size;
+    for (const auto& [at, location] : batch.here) {
+      if (use) batch.view.index->touch(location.entry);
+      sizes[at] = location.size;
     }
     const std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
     for (size_t at = 0; at < found.size(); ++at) {
@@ -223,7 +204,7 @@ std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys ke
 std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys keys) {
   std::vector<std::optional<unsigned>> heads(keys.size());
   in_batches(host, keys, Hinted::kThoseNotHere, [&](Batch& batch) {
-    for (const auto& [at, name] : batch.here) heads[at] = raw(batch.lines.head());
+    for (const OwnValue& value : batch.here) heads[value.at] = raw(batch.lines.head());
     for (size_t at = 0; at < batch.elsewhere.size(); ++at) {
       const std::optional<Head> holder = batch.hints.holder(at);
       if (holder && holder != batch.lines.head() && !batch.board.shuns(*holder))

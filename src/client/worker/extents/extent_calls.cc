@@ -260,6 +260,11 @@ Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeo
   return accepting;
 }
 
+void ExtentCalls::accept_only_in(std::set<uint64_t> eras) {
+  accepted_eras_ = std::move(eras);
+  match_offers();
+}
+
 void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listener) {
   listener_ = std::move(listener);
   room_.demand().set_kind(WorkerRecord::kListens, listener_ != nullptr);
@@ -368,6 +373,7 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   bool all_read = true;
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.answers(device)) continue;
+    if (accepted_eras_ && !accepted_eras_->contains(router_.tenancy(device)->session.era())) continue;
     const ReadyOffers& ready = devices_[device].ready;
     if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
         ready.reader.lock() != router_.tenancy(device)) {

@@ -28,6 +28,8 @@ class ExtentCalls {
   // that it has.
   Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done,
                 bool provisional = false);
+  // Accepts pass over the offers of other eras, until the next call.
+  void accept_only_in(std::set<uint64_t> eras);
   // Offers an accepted claim to this host again, with its tag and its deadline.
   void put_back(const Handle& handle);
   // False if it is too late: the claim has been put back.
@@ -132,6 +134,7 @@ class ExtentCalls {
   Askable askable_{ledger_};
   std::list<std::shared_ptr<Accepting>> accepting_;
   uint64_t accepts_ = 0;
+  std::optional<std::set<uint64_t>> accepted_eras_;
   Runtime::Timer next_match_;
   std::function<void(ReleaseRequest)> listener_;
   RequestReader::Watchers watchers_;
