@@ -23,10 +23,10 @@ bool GrantReader::update(const Worker& worker, Grant& grant) {
 }
 
 GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
-  return worker.engine_->with_core([since](worker::WorkerCore& core) {
+  Devices devices;
+  worker.engine_->prompt([&](worker::WorkerCore& core) {
     const worker::Router& router = core.router();
     worker::Survey& survey = core.room().survey();
-    Devices devices;
     devices.all_up = router.answering() == router.serving();
     devices.all_read = survey.has_read(router.serving(), since);
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
@@ -40,8 +40,8 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
         devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];
     }
     survey.refresh(router.serving(), std::max(since, router.runtime().now() - kReadingLasts));
-    return devices;
   });
+  return devices;
 }
 
 void GrantReader::accept_only_in(const Worker& worker, const std::set<uint64_t>& eras) {
