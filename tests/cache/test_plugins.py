@@ -18,6 +18,7 @@ import pytest
 from faults import paused
 from harness import pause, wait_until
 from sharing import start_members
+from tenure import Unavailable
 from tenure.cache import Cache
 from tenure.plugins.lmcache import Connector
 from tenure.plugins.prompts import PromptCache
@@ -170,6 +171,17 @@ def test_sglang_moves_tensors(make_storage):
     assert storage.get("a", Tensor(np.zeros(599, np.float16))) is None
     with pytest.raises(ValueError, match="contiguous"):
         storage.get("a", Tensor(page))
+    storage.clear()
+    assert not storage.exists("a")
+
+
+def test_sglang_clears_again_after_a_failure_and_at_last_raises(make_storage, monkeypatch):
+    storage, clear, failures = make_storage(), Cache.clear, [False, False]
+    assert storage.set("a", Tensor(np.ones(8)))
+    monkeypatch.setattr(Cache, "clear", lambda cache: failures.pop() if failures else clear(cache))
+    with monkeypatch.context() as hasty, pytest.raises(Unavailable, match="not cleared"):
+        hasty.setattr(sys.modules[type(storage).__module__], "_CLEAR_WITHIN", 0, raising=False)
+        storage.clear()
     storage.clear()
     assert not storage.exists("a")
 

@@ -6,11 +6,13 @@ import contextlib
 import ctypes
 import importlib
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
 from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
+from tenure import Unavailable
 from tenure._types import Buffer
 from tenure.cache import _options
 from tenure.plugins import cache_options, check_names, describe, digest, log, version_of, weights_namespace
@@ -21,6 +23,7 @@ Tensor = Any  # torch.Tensor, of which only a few methods are needed
 _KV = "kv"  # SGLang's name for the main pool
 _FULL_BATCH = getattr(hicache_storage, "STORAGE_BATCH_SIZE", 128)  # pages
 _LONGEST_GUESS = 4 * _FULL_BATCH  # pages
+_CLEAR_WITHIN = 10.0  # seconds, which outlast a device's restart
 _PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
@@ -152,7 +155,15 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return usable
 
     def clear(self) -> None:
-        self._cache.clear()
+        """SGLang takes anything but an exception for a success."""
+        end = time.monotonic() + _CLEAR_WITHIN
+        while not self._cache.clear():
+            if time.monotonic() >= end:
+                raise Unavailable(
+                    "the cache was not cleared, so its pages may still be loaded: see `tenure health`, and "
+                    "then clear it again"
+                )
+            time.sleep(0.05)
 
     def close(self) -> None:
         self._cache.close()
