@@ -66,6 +66,24 @@ TEST_F(TwoDevices, AnEndlessPromptGetsTheWholeCache) {
   EXPECT_GT(store->value_bytes(), supply.share * kBlockBytes * 9 / 10);
 }
 
+TEST_F(TwoDevices, ABatchEvictsNothingWhileEveryNamespaceIsWellWithinItsCapacity) {
+  supply.share = 1024;
+  store->set_capacities({{index->id_of(""), 4 * kBlockBytes}, {index->id_of("large"), 64 * kBlockBytes}});
+  Home home{Era{1}};
+  set_batch(3, home);
+  // A block that is empty for now counts towards the sum of the capacities.
+  const auto put_elsewhere = [this](int key, std::string_view name_space) {
+    Home other{Era{2}, kBlockBytes};
+    finish(store->reserve(name(std::to_string(-key), name_space), kBlockBytes, &other).value_or(EntryRef()));
+  };
+  for (int key = 1; key <= 64; ++key) put_elsewhere(key, "large");
+  for (int key = 1; key <= 3; ++key) put_elsewhere(key, "");
+  for (int key = 1; key <= 3; ++key) index->erase(name(std::to_string(-key)));
+  store->collect_erased();
+  set_batch(6, home);
+  EXPECT_EQ(store->values(), 3 + 64 + 6);
+}
+
 TEST_F(TwoDevices, ABatchLeavesASilentHomeAndEvictsNothingWhileItCanGrow) {
   Home home;
   const std::set<uint64_t> first = set_batch(2, home);
