@@ -12,7 +12,15 @@ import pytest
 from faults import dead, paused
 from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
 from keepers import index_of, keeper_paused, restart_keeper, stop_keeper
-from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
+from sharing import (
+    WAITS_FOR_HOLDERS,
+    HeldGet,
+    first_host_no_member,
+    spawn_member,
+    start_members,
+    start_sharing,
+    start_with_a_stale_file,
+)
 from snapshots import lost_past
 from values import KIB, MIB, value_of
 from wiretap import LETTERS, Wiretap
@@ -44,29 +52,6 @@ def asker(members, open_cache):
 def held(members, holder, asker, tmp_path):
     assert holder.set("key", value_of(1, SIZE))
     return HeldGet(spawn_member(members, 1, WAITS_FOR_HOLDERS), tmp_path / "buffer", "key", SIZE)
-
-
-@contextlib.contextmanager
-def first_host_no_member(cluster):
-    file = cluster.dir / "cluster.toml"
-    before = file.read_text()
-    file.write_text(before.replace("share_cache = true", "share_cache = false", 1))
-    yield
-    file.write_text(before)
-
-
-def start_with_a_stale_file(configure, device, devices=2):
-    """That device's own cluster.toml, which is returned too, has only the second host as a member."""
-    cluster = configure(hosts=2, devices=devices, size="64MiB", transport="tcp")
-    own = cluster.dir / "stale"
-    own.mkdir()
-    cluster.other_folders.append(own)
-    (own / "keys").symlink_to(cluster.dir / "keys")
-    before, header, last = (cluster.dir / "cluster.toml").read_text().rpartition("[[host]]\n")
-    (own / "cluster.toml").write_text(f"{before}{header}share_cache = true\n{last}")
-    argv = cluster.devices[device].argv
-    argv[argv.index("--dir") + 1] = str(own)
-    return start_sharing(cluster), own / "cluster.toml"
 
 
 def shares_again(holder, asker):

@@ -1,5 +1,6 @@
 """Clusters whose hosts share their caches, and gets that stand still in mid-transfer."""
 
+import contextlib
 import os
 import signal
 from pathlib import Path
@@ -22,6 +23,29 @@ def start_sharing(cluster):
         cluster.set_config("host", head, share_cache=True)
     cluster.start().tenure("silence", "--suspend", "1h", "--timeout", "60s")
     return cluster
+
+
+@contextlib.contextmanager
+def first_host_no_member(cluster):
+    file = cluster.dir / "cluster.toml"
+    before = file.read_text()
+    file.write_text(before.replace("share_cache = true", "share_cache = false", 1))
+    yield
+    file.write_text(before)
+
+
+def start_with_a_stale_file(configure, device, devices=2):
+    """That device's own cluster.toml, which is returned too, has only the second host as a member."""
+    cluster = configure(hosts=2, devices=devices, size="64MiB", transport="tcp")
+    own = cluster.dir / "stale"
+    own.mkdir()
+    cluster.other_folders.append(own)
+    (own / "keys").symlink_to(cluster.dir / "keys")
+    before, header, last = (cluster.dir / "cluster.toml").read_text().rpartition("[[host]]\n")
+    (own / "cluster.toml").write_text(f"{before}{header}share_cache = true\n{last}")
+    argv = cluster.devices[device].argv
+    argv[argv.index("--dir") + 1] = str(own)
+    return start_sharing(cluster), own / "cluster.toml"
 
 
 def spawn_member(cluster, head, timeout=PATIENT, **options):

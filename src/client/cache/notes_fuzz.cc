@@ -22,7 +22,7 @@ void ask(FuzzedDataProvider& input) {
   static TestHolder holder;
   const std::array names{holder.name("private"), TestHolder::shared_name("shared")};
   for (const HashedKey& name : names) insist(holder.index->find(name, 1s) || holder.put(name, kBlockBytes));
-  Bytes note = copy_of(bytes_of(Ask{static_cast<Errand>(number(input, 5)), number(input, 3)}));
+  Bytes note = copy_of(bytes_of(Ask{static_cast<Errand>(number(input, 8)), number(input, 3)}));
   for (uint64_t keys = input.ConsumeIntegralInRange(0, 4); keys > 0; --keys) {
     append(note, bytes_of(AskedKey{names.at(input.ConsumeBool() ? 1 : 0).hash, number(input, 1),
                                    number(input, 4 * kBlockBytes)}));

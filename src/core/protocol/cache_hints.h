@@ -7,10 +7,13 @@
 
 namespace tenure {
 
-// Which host probably holds a key's value. 0 is none.
-// From bit 0: the head (10), a count of changes (6), the hour (12), and the key's fingerprint (36).
+// A host that probably holds a key's value, or else a flag: the key may have holders that no hint names. 0 is
+// neither. From bit 0: the head (10), a count of changes (6), the hour (12), a 1 unless it is a flag, and the
+// key's fingerprint (35).
 class CacheHint {
  public:
+  static constexpr uint64_t kEveryKey = uint64_t{1} << 29;  // the hash in a flag for a whole bucket
+
   constexpr CacheHint() = default;
   explicit constexpr CacheHint(uint64_t bits) : bits_(bits) {}
 
@@ -19,13 +22,17 @@ class CacheHint {
     return CacheHint(fingerprint(hash) << 28 | hour_of(now) << 16 | ((bits_ >> 10) + 1) % 64 << 10 |
                      raw(head));
   }
+  constexpr CacheHint as_flag() const { return CacheHint(bits_ & ~(uint64_t{1} << 28)); }
 
   constexpr bool is_for(uint64_t hash) const { return bits_ >> 28 == fingerprint(hash); }
-  constexpr Head head() const { return static_cast<Head>(bits_ % kMaxHeads); }
-  // None is older than any.
-  constexpr uint64_t hours_old(DeviceTime now) const {
-    return bits_ == 0 ? kHours : (hour_of(now) - (bits_ >> 16)) % kHours;
+  constexpr bool flags(uint64_t hash, DeviceTime now) const {
+    const uint64_t flagged = bits_ >> 28 ^ 1;
+    return !has_lapsed(now) && (flagged == fingerprint(hash) || flagged == fingerprint(kEveryKey));
   }
+  constexpr Head head() const { return static_cast<Head>(bits_ % kMaxHeads); }
+  constexpr uint64_t hours_old(DeviceTime now) const { return (hour_of(now) - (bits_ >> 16)) % kHours; }
+  // Keepers renew every hour what they need. One that was written just after `now` may be of the next hour.
+  constexpr bool has_lapsed(DeviceTime now) const { return bits_ == 0 || hours_old(now + 1h) > 3; }
   constexpr uint64_t bits() const { return bits_; }
 
  private:

@@ -92,10 +92,11 @@ DraftAnswer write_answer(const Index& index, Loans& loans, const PlaceOf& place_
   if (note.size() < sizeof(Ask)) return {};
   const auto ask = read_as<Ask>(note);
   const ByteView keys = note.subspan(sizeof ask);
-  if (ask.errand < Errand::kFind || ask.errand > Errand::kErase || keys.size() % sizeof(AskedKey) != 0 ||
-      keys.size() > kMostAsked * sizeof(AskedKey)) {
-    return {};
+  if (keys.size() % sizeof(AskedKey) != 0 || keys.size() > kMostAsked * sizeof(AskedKey)) return {};
+  if (ask.errand == Errand::kCheckHints) {
+    for (const AskedKey& key : read_all<AskedKey>(keys)) loans.note_change(key.hash);
   }
+  if (ask.errand < Errand::kFind || ask.errand > Errand::kErase) return {};
   return AnswerWriter(index, loans, place_of, via, ask).write(read_all<AskedKey>(keys));
 }
 

@@ -1,6 +1,23 @@
 #include "client/cache/sharing/asks.h"
 
 namespace tenure::cache {
+namespace {
+
+Bytes write_ask(uint64_t ticket, Head holder, const Ask& ask, std::span<Sought* const> keys) {
+  Bytes note = copy_of(bytes_of(ask));
+  for (const Sought* key : keys) append(note, bytes_of(key->asked));
+  return write_letter({.ticket = ticket, .to = {holder, kKeepersBox}}, note);
+}
+
+}  // namespace
+
+void tell(Lines& lines, Errand errand, Head holder, size_t device, std::span<Sought* const> keys) {
+  const Ask ask{errand, lines.prompt().to_ullong()};
+  for (size_t at = 0; at < keys.size(); at += kMostAsked) {
+    const auto some = keys.subspan(at, std::min(kMostAsked, keys.size() - at));
+    lines.send(device, Op::kLetter, write_ask(lines.loop().random(), holder, ask, some));
+  }
+}
 
 Asks::Asks(Lines& lines, Errand errand) : lines_(lines), errand_(errand), answers_(lines.pool_bytes()) {
   lines_.set_reader(this);
@@ -11,15 +28,12 @@ Asks::~Asks() {
   lines_.forget(this);
 }
 
-void Asks::send(Head holder, size_t device, std::span<Sought* const> keys, std::function<void()> on_absence) {
-  Bytes note = copy_of(bytes_of(Ask{errand_, prompt_.to_ullong()}));
-  for (const Sought* key : keys) append(note, bytes_of(key->asked));
+void Asks::send(Head holder, size_t device, std::span<Sought* const> keys) {
   const uint64_t ticket = lines_.loop().random();
   answers_.expect(ticket, holder, errand_, keys);
-  lines_.send(device, Op::kLetter, write_letter({.ticket = ticket, .to = {holder, kKeepersBox}}, note), this,
-              [this, ticket, on_absence = std::move(on_absence)](const ReplyView& reply) {
+  lines_.send(device, Op::kLetter, write_ask(ticket, holder, {errand_, prompt_.to_ullong()}, keys), this,
+              [this, ticket](const ReplyView& reply) {
                 if (reply.status != Status::kOk) answers_.give_up(ticket);
-                if (reply.status == Status::kMismatch && on_absence) on_absence();
               });
 }
 

@@ -6,6 +6,9 @@
 
 namespace tenure::cache {
 
+// Sends asks for any number of keys, whose answers nobody reads.
+void tell(Lines& lines, Errand errand, Head holder, size_t device, std::span<Sought* const> keys);
+
 class Asks : private Lines::Reader {
  public:
   Asks(Lines& lines, Errand errand);
@@ -13,8 +16,8 @@ class Asks : private Lines::Reader {
   ~Asks() override;
 
   DeviceSet prompt() const { return prompt_; }  // as holders are told
-  // `on_absence` runs if that keeper does not listen at the device. REQUIRES: at most kMostAsked keys.
-  void send(Head holder, size_t device, std::span<Sought* const> keys, std::function<void()> on_absence = {});
+  // REQUIRES: at most kMostAsked keys.
+  void send(Head holder, size_t device, std::span<Sought* const> keys);
   // Gives every key that was sent a finding, and shuns the holders that stayed silent.
   void finish(Switchboard& board);
 

@@ -26,20 +26,32 @@ bool HintUpkeep::step() {
     spaces_.clear();
   }
   if (refreshing_.any()) refresh_some();
-  return clear_departed() || refreshing_.any();
+  return check_changed() || refreshing_.any();
 }
 
+bool HintUpkeep::has(const KeyHash& hash) const {
+  const std::optional<Location> value = index_.find({hash}, Duration::max());
+  return value && is_shared(index_.entry(value->entry.id()).space);
+}
+
+// A setter publishes its value itself, unless it dies first or goes by devices that have changed since.
 // The index is read after the hint, so a set that comes between changes the hint, and the clearing misses.
-bool HintUpkeep::clear_departed() {
-  const std::vector<KeyHash> hashes = loans_.take_departed(kMostHintsAtOnce);
+bool HintUpkeep::check_changed() {
+  const std::vector<KeyHash> hashes = loans_.take_changed(kMostHintsAtOnce);
   if (hashes.empty()) return false;
   Hints hints(lines_, hashes);
   lines_.wait();
+  std::vector<size_t> lacking;
   std::vector<size_t> wrong;
   for (size_t at = 0; at < hashes.size(); ++at) {
-    if (hints.holder(at) == lines_.head() && !has(hashes[at])) wrong.push_back(at);
+    if (const bool is_held = has(hashes[at]); is_held != hints.names(at, lines_.head()))
+      (is_held ? lacking : wrong).push_back(at);
   }
+  doubted_ |= hints.publish(std::move(lacking));
   hints.clear(wrong);
+  for (const size_t at : wrong) {
+    if (has(hashes[at])) loans_.note_change(hashes[at]);  // the hint's count of changes may have wrapped
+  }
   return hashes.size() == kMostHintsAtOnce;
 }
 
@@ -60,8 +72,7 @@ void HintUpkeep::refresh_some() {
   lines_.wait();
   std::vector<size_t> own;
   for (size_t at = 0; at < hashes.size(); ++at) {
-    const Head named = hints.holder(at).value_or(lines_.head());
-    if ((named == lines_.head() || superseded_.contains(named)) && has(hashes[at])) own.push_back(at);
+    if (has(hashes[at])) own.push_back(at);
   }
   doubted_ |= hints.publish(std::move(own));
   if (raw(next_) >= index_.entries_used()) refreshing_.reset();

@@ -13,14 +13,12 @@ class HintUpkeep {
 
   // That device may lack some of this host's hints.
   void doubt(size_t device) { doubted_.set(device); }
-  // That host passes its values here, so a hint that names it is about to go.
-  void supersede(Head leaver) { superseded_.insert(leaver); }
   // True if there is more to do.
   bool step();
 
  private:
-  bool has(const KeyHash& hash) const { return index_.find({hash}, Duration::max()).has_value(); }
-  bool clear_departed();
+  bool has(const KeyHash& hash) const;
+  bool check_changed();
   void refresh_some();
 
   Lines& lines_;
@@ -28,7 +26,6 @@ class HintUpkeep {
   Loans& loans_;
   DeviceSet pool_;  // as it was when all were last doubted
   Instant all_doubted_at_{};
-  std::set<Head> superseded_;
   DeviceSet doubted_;
   DeviceSet refreshing_;  // in this pass over the index
   EntryId next_{};

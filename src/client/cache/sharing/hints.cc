@@ -7,7 +7,8 @@ namespace tenure::cache {
 namespace {
 
 constexpr size_t kKeysInRequest = 256;
-constexpr int kAttempts = 8;
+constexpr int kAttempts = 20;    // each lost race shows one more place of a bucket
+constexpr int kMostHolders = 4;  // that have hints for one key, lest a common prompt fill its buckets
 
 // MurmurHash3's finalizer. Hosts must agree on it.
 uint64_t mix(uint64_t bits) {
@@ -24,20 +25,42 @@ size_t hint_device(const KeyHash& hash, DeviceSet devices) {
   return best.second;
 }
 
-// Each key starts at a place of its own, so two hosts that publish it at once race for one word.
-size_t Hints::Key::place() const {
-  size_t oldest = hash % bucket.size();
+// Each key starts at a place of its own, so that those of one bucket seldom race.
+template <typename Test>
+std::optional<size_t> Hints::Key::first(Test test) const {
   for (size_t step = 0; step < bucket.size(); ++step) {
-    const size_t at = (hash + step) % bucket.size();
-    if (bucket[at].is_for(hash)) return at;
-    if (bucket[at].hours_old(loaded_at) > bucket[oldest].hours_old(loaded_at)) oldest = at;
+    if (const size_t at = (hash + step) % bucket.size(); test(bucket[at])) return at;
   }
-  return oldest;
+  return std::nullopt;
 }
 
-Cas Hints::Key::change_to(CacheHint next) const {
-  const size_t at = place();
-  return {address + at * sizeof next, bucket[at].bits(), next.bits()};
+std::optional<size_t> Hints::Key::place_of(Head holder) const {
+  return first([&](CacheHint hint) { return hint.is_for(hash) && hint.head() == holder; });
+}
+
+std::optional<size_t> Hints::Key::flag() const {
+  return first([this](CacheHint hint) { return hint.flags(hash, loaded_at); });
+}
+
+Cas Hints::Key::change(size_t place, CacheHint next) const {
+  return {address + place * sizeof next, bucket[place].bits(), next.bits()};
+}
+
+std::optional<Cas> Hints::Key::publication(Head holder) const {
+  const auto next = [&](size_t at, uint64_t key) { return bucket[at].followed_by(key, holder, loaded_at); };
+  const auto has_lapsed = [this](CacheHint hint) { return hint.has_lapsed(loaded_at); };
+  const auto names_holder = [&](CacheHint hint) { return hint.is_for(hash) && !has_lapsed(hint); };
+  if (const std::optional<size_t> own = place_of(holder)) return change(*own, next(*own, hash));
+  const std::optional<size_t> free = first(has_lapsed);
+  if (free && std::ranges::count_if(bucket, names_holder) < kMostHolders)
+    return change(*free, next(*free, hash));
+  if (const std::optional<size_t> at = flag()) {
+    if (bucket[*at].hours_old(loaded_at) == 0) return std::nullopt;
+    const bool is_for_all = bucket[*at].flags(CacheHint::kEveryKey, loaded_at);
+    return change(*at, next(*at, is_for_all ? CacheHint::kEveryKey : hash).as_flag());
+  }
+  return free ? change(*free, next(*free, hash).as_flag())
+              : change(0, next(0, CacheHint::kEveryKey).as_flag());
 }
 
 template <typename Send>
@@ -76,9 +99,12 @@ Hints::Hints(Lines& lines, std::span<const KeyHash> hashes) : lines_(lines) {
   });
 }
 
-std::optional<Head> Hints::holder(size_t key) const {
-  const CacheHint hint = keys_[key].bucket[keys_[key].place()];
-  return hint.is_for(keys_[key].hash) ? std::optional(hint.head()) : std::nullopt;
+Holders Hints::other_holders(size_t key) const {
+  Holders holders;
+  for (const CacheHint hint : keys_[key].bucket) {
+    if (hint.is_for(keys_[key].hash) && hint.head() != lines_.head()) holders.push_back(hint.head());
+  }
+  return holders;
 }
 
 DeviceSet Hints::publish(std::vector<size_t> keys) {
@@ -87,18 +113,24 @@ DeviceSet Hints::publish(std::vector<size_t> keys) {
   for (int attempts = 0; attempts < kAttempts && !keys.empty(); ++attempts) {
     in_requests(keys, [this](size_t device, const std::vector<size_t>& group) {
       std::vector<Cas> cases;
-      for (const size_t at : group) {
-        const Key& key = keys_[at];
-        cases.push_back(
-            key.change_to(key.bucket[key.place()].followed_by(key.hash, lines_.head(), key.loaded_at)));
+      std::vector<size_t> sent;
+      for (const size_t key : group) {
+        const std::optional<Cas> cas = keys_[key].publication(lines_.head());
+        if (!cas) continue;
+        cases.push_back(*cas);
+        sent.push_back(key);
       }
-      lines_.send(device, Op::kCas, bytes_of_all(cases), this, [this, group, device](const ReplyView& reply) {
-        if (reply.status == Status::kOk) unpublished_[device] -= group.size();
+      unpublished_[device] -= group.size() - sent.size();
+      if (sent.empty()) return;
+      lines_.send(device, Op::kCas, bytes_of_all(cases), this, [=, this](const ReplyView& reply) {
+        if (reply.status != Status::kOk) return;
+        unpublished_[device] -= sent.size();
         for (const Miss& miss : read_all<Miss>(reply.payload)) {
-          if (miss.status != Status::kMismatch || miss.index >= group.size()) continue;
-          Key& key = keys_[outraced_.emplace_back(group[miss.index])];
+          if (miss.status != Status::kMismatch || miss.index >= sent.size()) continue;
+          Key& key = keys_[outraced_.emplace_back(sent[miss.index])];
           ++unpublished_[device];
-          key.bucket[key.place()] = CacheHint(miss.seen);
+          key.bucket[(raw(cases[miss.index].address) - raw(key.address)) / sizeof(CacheHint)] =
+              CacheHint(miss.seen);
         }
       });
     });
@@ -114,10 +146,11 @@ void Hints::clear(std::span<const size_t> keys) {
   in_requests(keys, [this](size_t device, const std::vector<size_t>& group) {
     std::vector<Cas> cases;
     for (const size_t key : group) {
-      if (holder(key)) cases.push_back(keys_[key].change_to({}));
+      if (const auto own = keys_[key].place_of(lines_.head())) cases.push_back(keys_[key].change(*own, {}));
     }
-    if (!cases.empty()) lines_.send(device, Op::kCas, bytes_of_all(cases));
+    if (!cases.empty()) lines_.send(device, Op::kCas, bytes_of_all(cases), this, [](const ReplyView&) {});
   });
+  lines_.wait();
 }
 
 }  // namespace tenure::cache

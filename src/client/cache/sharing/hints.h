@@ -1,11 +1,19 @@
 // The hints for a batch of keys: loads their buckets, and then changes them.
+//
+// What always holds, once a host has published a key and while it holds the value: the key's bucket has a
+// hint that names that host, or a flag that sends askers to every member. So each holder has a hint of its
+// own, only its keeper clears that, and another host replaces it only by a flag for the whole bucket.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include "client/cache/sharing/lines.h"
 
 namespace tenure::cache {
 
 inline constexpr size_t kMostHintsAtOnce = 1024;
+
+using Holders = absl::InlinedVector<Head, 4>;
 
 // By rendezvous hashing, so a device that joins or leaves moves only its own share. REQUIRES: there is one.
 size_t hint_device(const KeyHash& hash, DeviceSet devices);
@@ -19,11 +27,13 @@ class Hints {
 
   size_t device(size_t key) const { return keys_[key].device; }
   bool is_loaded(size_t key) const { return keys_[key].loaded_at != DeviceTime(); }
-  std::optional<Head> holder(size_t key) const;
+  bool names(size_t key, Head holder) const { return keys_[key].place_of(holder).has_value(); }
+  Holders other_holders(size_t key) const;
+  bool is_flagged(size_t key) const { return keys_[key].flag().has_value(); }
 
-  // Makes the hints of those keys name this host, and waits for that. Returns the devices that may lack some.
+  // Lets other hosts find those keys here, and waits for that. Returns the devices that may lack some.
   DeviceSet publish(std::vector<size_t> keys);
-  // Clears them, unless they have changed since they were loaded. It does not wait.
+  // Clears this host's hints, unless they have changed since they were loaded, and waits for that.
   void clear(std::span<const size_t> keys);
 
  private:
@@ -34,9 +44,13 @@ class Hints {
     DeviceTime loaded_at{};
     HintBucket bucket{};
 
-    // That of its own hint, or else of the oldest.
-    size_t place() const;
-    Cas change_to(CacheHint next) const;
+    template <typename Test>
+    std::optional<size_t> first(Test test) const;
+    std::optional<size_t> place_of(Head holder) const;
+    std::optional<size_t> flag() const;
+    Cas change(size_t place, CacheHint next) const;
+    // Nothing if a flag of this hour does as well.
+    std::optional<Cas> publication(Head holder) const;
   };
 
   // Calls `send(device, keys)` for groups of these keys that fit one request.

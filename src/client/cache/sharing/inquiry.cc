@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "client/cache/sharing/asks.h"
+#include "client/cache/sharing/canvass.h"
 #include "client/cache/sharing/courier.h"
 #include "core/net/poller.h"
 
@@ -13,74 +14,121 @@ constexpr uint64_t kLeastForThread = 4 << 20;
 
 class Inquiry {
  public:
-  Inquiry(Lines& lines, Hints& hints, Errand errand, std::span<Sought> keys)
-      : lines_(lines), hints_(hints), errand_(errand), keys_(keys) {}
+  Inquiry(Lines& lines, Switchboard& board, const Hints& hints, Errand errand, std::span<Sought> keys)
+      : lines_(lines), board_(board), hints_(hints), errand_(errand), keys_(keys), found_at_(keys.size()) {}
 
-  void run(Switchboard& board, std::optional<Head> known_holder) {
-    const std::vector<std::vector<PlannedAsk>> parts = plan(board, known_holder);
-    std::list<Courier> couriers;
-    for (const auto& part : parts | std::views::drop(1)) couriers.emplace_back(lines_, board, part);
-    ask(board, parts[0]);
-    std::vector<PlannedAsk> left;
-    for (size_t at = 1; Courier & courier : couriers) {
-      if (!courier.finish()) left.insert(left.end(), parts[at].begin(), parts[at].end());
-      ++at;
-    }
-    if (!left.empty()) ask(board, left);
+  std::vector<std::optional<Head>> run(std::optional<Head> known_holder) {
+    std::vector<Lead> leads;
     for (size_t at = 0; at < keys_.size(); ++at) {
-      if (keys_[at].finding == Finding::kAbsent && other_holder(at) && !known_holder)
-        wrong_hints_.push_back(at);
-      const bool may_exist = other_holder(at) || !hints_.is_loaded(at);
-      if (!keys_[at].finding) keys_[at].finding = may_exist ? Finding::kOutOfReach : Finding::kAbsent;
+      if (!keys_[at].finding)
+        leads.push_back({at, known_holder ? Holders{*known_holder} : hints_.other_holders(at)});
     }
-    hints_.clear(wrong_hints_);
+    guess_from_neighbours(leads);
+    follow(leads);
+    if (!known_holder) {
+      ask_around(leads);
+      follow(leads);
+    }
+    return std::move(found_at_);
   }
 
  private:
-  std::optional<Head> other_holder(size_t key) const {
-    const std::optional<Head> holder = hints_.holder(key);
-    return holder == lines_.head() ? std::nullopt : holder;
+  // A key that is yet to be found.
+  struct Lead {
+    size_t key = 0;
+    Holders holders;
+    size_t asked = 0;       // of those
+    bool has_left = false;  // a host that its hint names, so an heir may just have taken it
+  };
+  using Groups = std::map<Head, std::vector<Sought*>>;
+
+  // A prompt's pages are set together, so a key whose hint is out of reach is likely to lie with its
+  // neighbour.
+  static void guess_from_neighbours(std::span<Lead> leads) {
+    auto neighbour = std::ranges::find_if(leads, [](const Lead& lead) { return !lead.holders.empty(); });
+    for (auto lead = leads.begin(); lead != leads.end() && neighbour != leads.end(); neighbour = lead++) {
+      if (lead->holders.empty()) lead->holders = {neighbour->holders.front()};
+    }
   }
 
-  // A prompt's pages are set together, so a key that has lost its hint is likely to lie with its neighbour.
-  std::map<Head, std::vector<Sought*>> by_holder(std::optional<Head> known) const {
-    std::map<Head, std::vector<Sought*>> groups;
-    std::optional<Head> neighbours = known;
-    for (size_t at = 0; at < keys_.size() && !neighbours; ++at) neighbours = other_holder(at);
-    for (size_t at = 0; at < keys_.size() && neighbours; ++at) {
-      const Head holder = known.value_or(other_holder(at).value_or(*neighbours));
-      groups[holder].push_back(&keys_[at]);
-      neighbours = holder;
+  // Leaves those that none of their holders has given.
+  void follow(std::vector<Lead>& leads) {
+    for (Groups groups; !(groups = next_to_ask(leads)).empty();) {
+      ask(groups);
+      Groups wrong_hints;
+      for (Lead& lead : leads) {
+        const std::optional<Finding> finding = keys_[lead.key].finding;
+        if (!finding) continue;
+        const Head holder = lead.holders[lead.asked - 1];
+        if (finding >= Finding::kThere) {
+          found_at_[lead.key] = holder;
+        } else if (finding == Finding::kAbsent && hints_.names(lead.key, holder)) {
+          wrong_hints[holder].push_back(&keys_[lead.key]);
+          lead.has_left = true;
+        }
+      }
+      for (const auto& [holder, keys] : wrong_hints) tell_about(Errand::kCheckHints, holder, keys);
+      std::erase_if(leads, [this](const Lead& lead) { return found_at_[lead.key].has_value(); });
+    }
+  }
+
+  Groups next_to_ask(std::span<Lead> leads) {
+    Groups groups;
+    for (Lead& lead : leads) {
+      Sought& key = keys_[lead.key];
+      key = {key.asked, key.parts};
+      if (lead.asked < lead.holders.size() && !lines_.is_interrupted())
+        groups[lead.holders[lead.asked++]].push_back(&key);
     }
     return groups;
   }
 
-  size_t place_of(const Sought* key) const { return key - keys_.data(); }
+  void ask_around(std::vector<Lead>& leads) {
+    std::erase_if(leads, [this](const Lead& lead) { return !lead.has_left && !hints_.is_flagged(lead.key); });
+    std::vector<KeyHash> hashes(leads.size());
+    for (size_t at = 0; at < leads.size(); ++at) hashes[at] = keys_[leads[at].key].asked.hash;
+    for (size_t at = 0; const Canvassed& key : canvass(lines_, board_, Errand::kFind, hashes)) {
+      Holders& holders = leads[at++].holders;
+      for (const Head holder : key.holders) {
+        if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
+      }
+    }
+  }
 
-  size_t threads_for(uint64_t bytes, Switchboard& board) const {
+  // A device that has one of the holder's hints has let it listen.
+  std::optional<size_t> way_to(Head holder, std::span<Sought* const> keys) const {
+    const DeviceSet prompt = lines_.prompt();
+    std::optional<size_t> way;
+    for (const Sought* key : keys) {
+      const size_t at = key - keys_.data();
+      if (!prompt[hints_.device(at)]) continue;
+      way = hints_.device(at);
+      if (hints_.names(at, holder)) break;
+    }
+    return way;
+  }
+
+  size_t threads_for(uint64_t bytes) const {
     if (errand_ != Errand::kGet || bytes < 2 * kLeastForThread) return 1;
     return 1 +
-           std::min<uint64_t>({bytes / kLeastForThread - 1, net::usable_cores() - 1, board.spare_seats()});
+           std::min<uint64_t>({bytes / kLeastForThread - 1, net::usable_cores() - 1, board_.spare_seats()});
   }
 
   // A part for each thread, with about as many bytes as the others.
-  std::vector<std::vector<PlannedAsk>> plan(Switchboard& board, std::optional<Head> known_holder) const {
-    std::map<Head, std::vector<Sought*>> groups = by_holder(known_holder);
-    std::erase_if(groups, [&](const auto& group) { return board.shuns(group.first); });
+  std::vector<std::vector<PlannedAsk>> plan(const Groups& groups) const {
     uint64_t total = 0;
     for (const Sought* key : groups | std::views::values | std::views::join) total += key->asked.most;
-    const uint64_t each = total / threads_for(total, board) + 1;
+    const uint64_t each = total / threads_for(total) + 1;
     std::vector<std::vector<PlannedAsk>> parts(1);
     uint64_t planned = 0;
     for (const auto& [holder, keys] : groups) {
-      const DeviceSet prompt = lines_.prompt();
-      const auto via =
-          std::ranges::find_if(keys, [&](Sought* key) { return prompt[hints_.device(place_of(key))]; });
-      for (Sought* key : via == keys.end() ? std::span<Sought* const>() : keys) {
+      const std::optional<size_t> way = way_to(holder, keys);
+      if (!way) continue;
+      for (Sought* key : keys) {
         if (planned >= parts.size() * each) parts.emplace_back();
         std::vector<PlannedAsk>& part = parts.back();
         if (part.empty() || part.back().holder != holder || part.back().keys.size() == kMostAsked)
-          part.push_back({holder, hints_.device(place_of(*via))});
+          part.push_back({holder, *way});
         part.back().keys.push_back(key);
         planned += key->asked.most;
       }
@@ -88,32 +136,46 @@ class Inquiry {
     return parts;
   }
 
-  void ask(Switchboard& board, std::span<const PlannedAsk> planned) {
-    Asks asks(lines_, errand_);
-    for (const PlannedAsk& one : planned)
-      asks.send(one.holder, one.device, one.keys, [this, &one] { note_absence(one.holder, one.device); });
-    asks.finish(board);
+  void ask(Groups& groups) {
+    std::erase_if(groups, [this](const auto& group) { return board_.shuns(group.first); });
+    const std::vector<std::vector<PlannedAsk>> parts = plan(groups);
+    std::list<Courier> couriers;
+    for (const auto& part : parts | std::views::drop(1)) couriers.emplace_back(lines_, board_, part);
+    ask_here(parts[0]);
+    std::vector<PlannedAsk> left;
+    for (size_t at = 1; Courier & courier : couriers) {
+      if (!courier.finish()) left.insert(left.end(), parts[at].begin(), parts[at].end());
+      ++at;
+    }
+    if (!left.empty()) ask_here(left);
+    if (couriers.empty()) return;
+    // The threads' asks came in any order, and the order of use decides which end of a prompt goes first.
+    for (const auto& [holder, keys] : groups) tell_about(Errand::kTouch, holder, keys);
   }
 
-  // If its keeper listens there again, it publishes that device's hints again.
-  void note_absence(Head holder, size_t device) {
-    for (size_t at = 0; at < keys_.size(); ++at) {
-      if (hints_.device(at) == device && hints_.holder(at) == holder) wrong_hints_.push_back(at);
-    }
+  void ask_here(std::span<const PlannedAsk> planned) {
+    Asks asks(lines_, errand_);
+    for (const PlannedAsk& one : planned) asks.send(one.holder, one.device, one.keys);
+    asks.finish(board_);
+  }
+
+  void tell_about(Errand errand, Head holder, std::span<Sought* const> keys) {
+    if (const std::optional<size_t> way = way_to(holder, keys)) tell(lines_, errand, holder, *way, keys);
   }
 
   Lines& lines_;
-  Hints& hints_;
+  Switchboard& board_;
+  const Hints& hints_;
   const Errand errand_;
   const std::span<Sought> keys_;
-  std::vector<size_t> wrong_hints_;
+  std::vector<std::optional<Head>> found_at_;
 };
 
 }  // namespace
 
-void inquire(Lines& lines, Switchboard& board, Hints& hints, Errand errand, std::span<Sought> keys,
-             std::optional<Head> known_holder) {
-  if (!keys.empty()) Inquiry(lines, hints, errand, keys).run(board, known_holder);
+std::vector<std::optional<Head>> inquire(Lines& lines, Switchboard& board, const Hints& hints, Errand errand,
+                                         std::span<Sought> keys, std::optional<Head> known_holder) {
+  return Inquiry(lines, board, hints, errand, keys).run(known_holder);
 }
 
 }  // namespace tenure::cache

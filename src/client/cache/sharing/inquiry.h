@@ -1,4 +1,4 @@
-// Asks the hosts that the hints name.
+// Asks the hosts that the hints name, one after another, and then all members if the hints may lack a holder.
 #pragma once
 
 #include "client/cache/sharing/answers.h"
@@ -7,8 +7,9 @@
 
 namespace tenure::cache {
 
-// Gives each key a finding, and clears the hints that prove wrong. REQUIRES: the first hints are these keys'.
-void inquire(Lines& lines, Switchboard& board, Hints& hints, Errand errand, std::span<Sought> keys,
-             std::optional<Head> known_holder = {});
+// Seeks the keys that have no finding yet, and returns the holder of each that it finds.
+// REQUIRES: the first hints are these keys'.
+std::vector<std::optional<Head>> inquire(Lines& lines, Switchboard& board, const Hints& hints, Errand errand,
+                                         std::span<Sought> keys, std::optional<Head> known_holder = {});
 
 }  // namespace tenure::cache

@@ -92,7 +92,6 @@ class Desk : private Lines::Reader {
     if (delivery.part != Delivery::Part::kNote || bytes.size() < sizeof(Ask)) return;
     const Errand errand = read_as<Ask>(bytes).errand;
     if (errand == Errand::kInherit) {
-      hints_.supersede(delivery.from.head);
       if (index_.header().bequeaths == 0) heir_.offer(delivery, bytes.subspan(sizeof(Ask)));
     } else if (errand == Errand::kReceipt && bequest_) {
       bequest_->take_receipt(delivery, bytes.subspan(sizeof(Ask)));

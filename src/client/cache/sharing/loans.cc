@@ -29,11 +29,11 @@ std::set<EntryId> Loans::wanted() const {
   return wanted_;
 }
 
-std::vector<KeyHash> Loans::take_departed(size_t most) {
+std::vector<KeyHash> Loans::take_changed(size_t most) {
   const MutexLock lock(mutex_);
-  const auto first = departed_.end() - static_cast<ptrdiff_t>(std::min(most, departed_.size()));
-  std::vector<KeyHash> taken(first, departed_.end());
-  departed_.erase(first, departed_.end());
+  const auto first = changed_.end() - static_cast<ptrdiff_t>(std::min(most, changed_.size()));
+  std::vector<KeyHash> taken(first, changed_.end());
+  changed_.erase(first, changed_.end());
   return taken;
 }
 
@@ -44,10 +44,10 @@ bool Loans::is_lent(EntryId value, bool wants) {
   return true;
 }
 
-void Loans::note_departure(const KeyHash& hash) {
-  constexpr size_t kMostKept = 1 << 20;  // askers clear the rest
+void Loans::note_change(const KeyHash& hash) {
+  constexpr size_t kMostKept = 1 << 20;  // setters publish the rest, and askers report them
   const MutexLock lock(mutex_);
-  if (departed_.size() < kMostKept) departed_.push_back(hash);
+  if (changed_.size() < kMostKept) changed_.push_back(hash);
 }
 
 }  // namespace tenure::cache

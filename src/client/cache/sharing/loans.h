@@ -20,17 +20,18 @@ class Loans {
   // `wake` is called under the lock, when there is something new in wanted().
   void on_want(std::function<void()> wake);
   std::set<EntryId> wanted() const;
-  std::vector<KeyHash> take_departed(size_t most);
+  std::vector<KeyHash> take_changed(size_t most);
 
   // For the store, about a value that it has withdrawn. If it `wants` the room, the letters are cut short.
   bool is_lent(EntryId value, bool wants);
-  void note_departure(const KeyHash& hash);
+  // The value has come or gone.
+  void note_change(const KeyHash& hash);
 
  private:
   mutable Mutex mutex_;
   std::map<EntryId, uint32_t> counts_ ABSL_GUARDED_BY(mutex_);
   std::set<EntryId> wanted_ ABSL_GUARDED_BY(mutex_);
-  std::vector<KeyHash> departed_ ABSL_GUARDED_BY(mutex_);  // whose hints are yet to be cleared
+  std::vector<KeyHash> changed_ ABSL_GUARDED_BY(mutex_);  // whose hints are yet to be checked
   std::function<void()> wake_ ABSL_GUARDED_BY(mutex_);
 };
 

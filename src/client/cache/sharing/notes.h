@@ -13,8 +13,9 @@ enum class Errand : uint64_t {
   kTouch,
   kGet,
   kErase,
-  kInherit,  // Heirlooms follow
-  kReceipt,  // its answer. Declines follow
+  kInherit,     // Heirlooms follow
+  kReceipt,     // its answer. Declines follow
+  kCheckHints,  // they named the receiver, which lacked these keys. It gets no answer
 };
 
 // To a keeper. AskedKeys follow, as a rule.

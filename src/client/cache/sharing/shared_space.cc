@@ -3,8 +3,8 @@
 #include "client/cache/call.h"
 #include "client/cache/parts.h"
 #include "client/cache/reading.h"
+#include "client/cache/sharing/canvass.h"
 #include "client/cache/sharing/epochs.h"
-#include "client/cache/sharing/erasure.h"
 #include "client/cache/sharing/inquiry.h"
 #include "client/cache/writing.h"
 #include "client/library/grant_reader.h"
@@ -69,6 +69,17 @@ struct SharedSpace::Batch {
     }
     inquire(lines, board, hints, errand, sought);
     return sought;
+  }
+
+  // Those that no other host has given, and that are here by now, as when this host is an heir.
+  std::vector<OwnValue> arrivals(std::span<const Sought> sought) const {
+    std::vector<OwnValue> values;
+    for (size_t at = 0; at < sought.size() && view.index; ++at) {
+      if (sought[at].finding >= Finding::kThere) continue;
+      if (std::optional<Location> location = view.index->find({hashes[at]}, lines.patience()))
+        values.push_back({elsewhere[at], std::move(*location)});
+    }
+    return values;
   }
 
   Lines& lines;
@@ -161,41 +172,49 @@ void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGr
 
 void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
   for (CacheGet& item : items) item.loaded = false;
-  const auto load_own = [&](Batch& batch) {
-    take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
+  const auto load = [&](Batch& batch, std::span<const OwnValue> values) {
     std::vector<CacheGet*> own;
-    for (const OwnValue& value : batch.here) own.push_back(&items[value.at]);
+    for (const OwnValue& value : values) own.push_back(&items[value.at]);
     load_values(host, batch.view, options_, batch.names, own);
   };
-  std::vector<const CacheGet*> fetched;
+  const auto load_own = [&](Batch& batch) {
+    take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
+    load(batch, batch.here);
+  };
+  uint64_t fetched = 0;
   const auto load_others = [&](Batch& batch) {
-    for (size_t at = 0; const Sought& key : batch.ask_holders(Errand::kGet, items)) {
+    const std::vector<Sought> found = batch.ask_holders(Errand::kGet, items);
+    for (size_t at = 0; const Sought& key : found) {
       CacheGet& item = items[batch.elsewhere[at++]];
       item.loaded = key.finding == Finding::kEnclosed;
-      fetched.push_back(&item);
+      if (item.loaded) ++fetched;
       if (key.finding >= Finding::kThere) item.size = key.size;
     }
+    load(batch, batch.arrivals(found));
   };
   take_back(items.subspan(in_batches(host, keys_of(items), Hinted::kThoseNotHere, load_others, load_own)));
-  host.count_gets(options_, host.view().index.get(), items,
-                  std::ranges::count(fetched, true, &CacheGet::loaded));
+  host.count_gets(options_, host.view().index.get(), items, fetched);
 }
 
 std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {
   std::vector<std::optional<uint64_t>> sizes(keys.size());
-  const auto find_own = [&](Batch& batch) {
-    batch.here =
-        loadable_among(host, batch.view, batch.lines.patience(), batch.names, keys, std::move(batch.here));
+  const auto loadable = [&](Batch& batch, std::vector<OwnValue> values) {
+    return loadable_among(host, batch.view, batch.lines.patience(), batch.names, keys, std::move(values));
   };
-  const auto finish = [&](Batch& batch) {
-    for (const auto& [at, location] : batch.here) {
+  const auto find_own = [&](Batch& batch) { batch.here = loadable(batch, std::move(batch.here)); };
+  const auto count_as_found = [&](Batch& batch, std::span<const OwnValue> values) {
+    for (const auto& [at, location] : values) {
       if (use) batch.view.index->touch(location.entry);
       sizes[at] = location.size;
     }
+  };
+  const auto finish = [&](Batch& batch) {
+    count_as_found(batch, batch.here);
     const std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
     for (size_t at = 0; at < found.size(); ++at) {
       if (found[at].finding == Finding::kThere) sizes[batch.elsewhere[at]] = found[at].size;
     }
+    count_as_found(batch, loadable(batch, batch.arrivals(found)));
   };
   in_batches(host, keys, Hinted::kThoseNotHere, finish, find_own);
   return sizes;
@@ -203,14 +222,26 @@ std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys ke
 
 std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys keys) {
   std::vector<std::optional<unsigned>> heads(keys.size());
-  in_batches(host, keys, Hinted::kThoseNotHere, [&](Batch& batch) {
+  Roll roll;
+  const auto finish = [&](Batch& batch) {
     for (const OwnValue& value : batch.here) heads[value.at] = raw(batch.lines.head());
-    for (size_t at = 0; at < batch.elsewhere.size(); ++at) {
-      const std::optional<Head> holder = batch.hints.holder(at);
-      if (holder && holder != batch.lines.head() && !batch.board.shuns(*holder))
-        heads[batch.elsewhere[at]] = raw(*holder);
+    // A key's only hint is taken at its word. Of several, one may name a host that has passed the value on.
+    std::vector<Sought> sought(batch.hashes.size());
+    for (size_t at = 0; at < sought.size(); ++at) {
+      sought[at].asked.hash = batch.hashes[at];
+      const Holders named = batch.hints.other_holders(at);
+      if (named.size() != 1 || !std::ranges::binary_search(roll.others, named[0]) ||
+          batch.board.shuns(named[0]))
+        continue;
+      sought[at].finding = Finding::kThere;
+      heads[batch.elsewhere[at]] = raw(named[0]);
     }
-  });
+    const auto holders = inquire(batch.lines, batch.board, batch.hints, Errand::kFind, sought);
+    for (size_t at = 0; at < sought.size(); ++at) {
+      if (const std::optional<Head> holder = holders[at]) heads[batch.elsewhere[at]] = raw(*holder);
+    }
+  };
+  in_batches(host, keys, Hinted::kThoseNotHere, finish, [&](Batch& batch) { roll = load_roll(batch.lines); });
   return heads;
 }
 
@@ -224,10 +255,9 @@ std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys)
       for (size_t at = 0; at < batch.count; ++at) was_here[at] = index.erase({batch.hashes[at], id_});
       in_transit |= index.header().bequeaths != 0;
     });
-    const std::vector<Finding> found = erase_elsewhere(batch.lines, batch.board, batch.hashes);
+    const std::vector<Canvassed> found = canvass(batch.lines, batch.board, Errand::kErase, batch.hashes);
     for (size_t at = 0; at < batch.count && has_index && !in_transit; ++at) {
-      if (found[at] != Finding::kOutOfReach)
-        outcomes[batch.first + at] = was_here[at] || found[at] == Finding::kThere;
+      if (found[at].all_answered) outcomes[batch.first + at] = was_here[at] || !found[at].holders.empty();
     }
   });
   return outcomes;

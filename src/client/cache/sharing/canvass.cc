@@ -1,0 +1,77 @@
+#include "client/cache/sharing/canvass.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "client/cache/sharing/asks.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr size_t kMostUnderWay = 1 << 16;  // keys, in all letters: a device holds only so much for one host
+
+// Returns all of the first holder's keys, then the second's, and so on.
+std::vector<Sought> ask_each(Lines& lines, Switchboard& board, Errand errand, std::span<const Head> holders,
+                             std::span<const KeyHash> hashes) {
+  std::vector<Sought> sought(holders.size() * hashes.size());
+  Asks asks(lines, errand);
+  if (asks.prompt().none()) return sought;
+  for (size_t place = 0; place < holders.size(); ++place) {
+    if (board.shuns(holders[place])) continue;
+    const size_t device =
+        *std::next(members(asks.prompt()).begin(), static_cast<ptrdiff_t>(place % asks.prompt().count()));
+    std::vector<Sought*> keys;
+    for (size_t at = 0; at < hashes.size(); ++at) {
+      keys.emplace_back(&sought[place * hashes.size() + at])->asked.hash = hashes[at];
+      if (keys.size() == kMostAsked || at + 1 == hashes.size())
+        asks.send(holders[place], device, std::exchange(keys, {}));
+    }
+  }
+  asks.finish(board);
+  return sought;
+}
+
+}  // namespace
+
+// Any one device may have lost its memory, or may be the only one that a keeper has reached.
+Roll load_roll(Lines& lines) {
+  KeeperRoll all{};
+  DeviceSet heard;
+  const absl::Cleanup forget = [&] { lines.forget(&all); };
+  for (const size_t device : members(lines.prompt())) {
+    const Range range{lines.layout(device).keepers.start, sizeof all};
+    lines.send(device, Op::kLoad, bytes_of(range), &all, [&all, &heard, device](const ReplyView& reply) {
+      if (reply.payload.size() != sizeof all) return;
+      std::ranges::transform(all, read_as<KeeperRoll>(reply.payload), all.begin(), std::bit_or());
+      heard.set(device);
+    });
+  }
+  lines.wait();
+  Roll roll{.is_whole = heard == lines.in_pool()};
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
+    if ((all[raw(head) / 64] >> raw(head) % 64 & 1) != 0 && head != lines.head()) roll.others.push_back(head);
+  }
+  return roll;
+}
+
+std::vector<Canvassed> canvass(Lines& lines, Switchboard& board, Errand errand,
+                               std::span<const KeyHash> hashes) {
+  if (hashes.empty()) return {};
+  const Roll roll = load_roll(lines);
+  std::vector<Canvassed> keys(hashes.size(), {.all_answered = roll.is_whole});
+  for (std::span<const Head> left = roll.others; !left.empty();) {
+    const auto holders = left.first(std::min(left.size(), kMostUnderWay / hashes.size() + 1));
+    left = left.subspan(holders.size());
+    const std::vector<Sought> answers = ask_each(lines, board, errand, holders, hashes);
+    for (size_t at = 0; at < answers.size(); ++at) {
+      Canvassed& key = keys[at % hashes.size()];
+      if (answers[at].finding == Finding::kThere) {
+        key.holders.push_back(holders[at / hashes.size()]);
+      } else if (answers[at].finding != Finding::kAbsent) {
+        key.all_answered = false;
+      }
+    }
+  }
+  return keys;
+}
+
+}  // namespace tenure::cache

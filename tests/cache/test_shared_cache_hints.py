@@ -1,0 +1,164 @@
+"""A value that a live member holds is found by the others, whatever becomes of other copies and of hints."""
+
+import collections
+import contextlib
+import hashlib
+import itertools
+import os
+import signal
+import struct
+
+import pytest
+
+from harness import wait_until
+from sharing import WAITS_FOR_HOLDERS, first_host_no_member, spawn_member, start_members, start_sharing
+from values import KIB, MIB
+from wiretap import LETTERS, OPS, Link, Wiretap
+
+KEYS = [f"key-{number}" for number in range(32)]
+
+
+def set_all(cache):
+    assert all(cache.set_many(dict.fromkeys(KEYS, b"value")))
+
+
+def hits(cache):
+    """One at a time, since a key in a batch is also sought where its neighbours lie."""
+    return sum(cache.get(key) == b"value" for key in KEYS)
+
+
+def evict(cluster, head, cache):
+    assert cache.set(f"large-{head}", bytes(2 * MIB))
+
+
+def fence(cluster, head, cache):
+    cluster.tenure("fence", head)
+
+
+def kill_keeper(cluster, head, cache):
+    keeper = cache.stats().keeper_pid
+    cache.close()
+    os.kill(keeper, signal.SIGKILL)
+
+
+@pytest.fixture
+def open_member(open_cache):
+    return lambda cluster, head: open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True, capacity=2 * MIB)
+
+
+@pytest.mark.parametrize("end", [evict, fence, kill_keeper])
+def test_the_end_of_a_second_copy_does_not_hide_the_first(configure, open_member, end):
+    cluster = start_members(configure)
+    first, second, asker = (open_member(cluster, head) for head in range(3))
+    set_all(first)
+    set_all(second)
+    end(cluster, 1, second)
+    assert hits(asker) == len(KEYS) and asker.where_many(KEYS) == [0] * len(KEYS)
+
+
+def test_the_last_of_more_copies_than_a_key_has_hints_is_found(configure, open_member):
+    cluster = start_members(configure, hosts=6)
+    caches = [open_member(cluster, head) for head in range(6)]
+    for cache in caches:
+        set_all(cache)
+    for head in (0, 1, 2, 3, 5):
+        evict(cluster, head, caches[head])
+    assert hits(caches[0]) == len(KEYS)
+    wait_until(lambda: caches[0].where_many(KEYS) == [4] * len(KEYS))
+    assert hits(caches[0]) == len(KEYS)
+
+
+@pytest.fixture
+def tapped(configure):
+    cluster = configure(hosts=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        yield start_sharing(cluster), tap
+
+
+def test_sets_that_are_under_way_as_a_device_is_added_are_found(tapped, open_member):
+    cluster, tap = tapped
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    assert all(holder.set_many((f"earlier-{key}", b"") for key in KEYS))
+    setter = spawn_member(cluster, 0, WAITS_FOR_HOLDERS)
+    store = tap.trap("worker", "store", head=0, least=20 * KIB)
+    setter.begin(f"result = cache.set_many({{'slow': bytes({20 * KIB})}} | dict.fromkeys({KEYS}, b'value'))")
+    store.wait()
+    setter.pause()
+    store.let_go()
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    cluster.device_daemon(1).start()
+    wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
+
+    def heads_that_use_its_hints():
+        asker.exists_many(KEYS)
+        return {line["head"] for line in cluster.log("--device", 1) if line.get("area") == "cache-hints"}
+
+    wait_until(lambda: heads_that_use_its_hints() == {0, 1})
+    setter.resume()
+    assert all(setter.finish())
+    wait_until(lambda: hits(asker) == len(KEYS))
+
+
+def test_values_whose_setter_dies_before_it_can_publish_them_are_found(tapped, open_member):
+    cluster, tap = tapped
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    assert holder.set("earlier", b"")
+    setter = spawn_member(cluster, 0, WAITS_FOR_HOLDERS)
+    hints = tap.trap("worker", "cas", head=0, least=24 * len(KEYS))
+    setter.begin(f"cache.set_many(dict.fromkeys({KEYS}, b'value'))")
+    hints.wait()
+    setter.kill()
+    assert hits(holder) == len(KEYS)
+    wait_until(lambda: hits(asker) == len(KEYS))
+
+
+def keys_of_one_bucket(epoch, count):
+    """By docs/formats/cache-sharing.md."""
+    prefix = hashlib.blake2b(b"default", digest_size=16).digest() + struct.pack("<Q", epoch)
+    buckets = collections.defaultdict(bytearray)
+    for number in itertools.count():
+        key = b"%d" % number
+        bucket = buckets[hashlib.blake2b(prefix + key, digest_size=16).digest()[:2]]
+        bucket += key + b" "
+        if bucket.count(b" ") == count:
+            return bytes(bucket).split()
+    return None
+
+
+def test_values_that_overflow_their_bucket_are_found(tapped, open_member, monkeypatch):
+    epochs, forward = [], Link._forward
+
+    def note_epoch(link, frame):
+        if link.purpose == LETTERS and frame[4] == OPS["cas"] and len(frame) == 32:
+            epochs.append(int.from_bytes(frame[24:], "little"))
+        forward(link, frame)
+
+    monkeypatch.setattr(Link, "_forward", note_epoch)
+    holder, asker = (open_member(tapped[0], head) for head in range(2))
+    keys = keys_of_one_bucket(epochs[0], 17)
+    assert all(holder.set(key, key) for key in keys)
+    while keys:
+        assert [asker.get(key) for key in keys] == keys
+        assert [asker.where_many([key]) for key in keys] == [[0]] * len(keys)
+        assert holder.delete(keys.pop(0))
+
+
+def test_only_a_holder_clears_its_hints_so_a_late_miss_hides_no_new_value(configure, open_member):
+    cluster = start_members(configure, hosts=2)
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    set_all(holder)
+    os.kill(holder.stats().keeper_pid, signal.SIGKILL)
+    wait_until(lambda: holder.set("next", b"") and asker.exists("next"))
+    assert hits(asker) == 0
+    wait_until(lambda: asker.where_many(KEYS) == [None] * len(KEYS))
+    changes = [line for line in cluster.log() if (line["op"], line.get("area")) == ("cas", "cache-hints")]
+    assert {line["head"] for line in changes} == {0}
+
+
+def test_values_that_were_asked_for_while_their_holder_was_no_member_are_found(configure, open_member):
+    cluster = start_members(configure, hosts=2)
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    set_all(holder)
+    with first_host_no_member(cluster):
+        wait_until(lambda: hits(asker) == 0)
+    wait_until(lambda: hits(asker) == len(KEYS))
