@@ -22,7 +22,8 @@ Key = str | bytes
 
 # A wheel has no `tenure` program, so this very package runs the keeper.
 _IMPORT_PATH = Path(__file__).absolute().parents[2]
-_KEEPER_COMMAND = ["env", f"PYTHONPATH={_IMPORT_PATH}", sys.executable, "-P", "-m", "tenure.cache"]
+_RUN = "import runpy, sys; sys.path.insert(0, sys.argv.pop(1)); runpy.run_module('tenure.cache', None, '__main__')"
+_KEEPER_COMMAND = [sys.executable, "-P", "-c", _RUN, str(_IMPORT_PATH)]
 
 
 class Stats(NamedTuple):
