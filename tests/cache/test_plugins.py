@@ -7,6 +7,7 @@ import select
 import signal
 import sys
 import threading
+import time
 import tracemalloc
 from contextlib import closing
 from dataclasses import dataclass, make_dataclass
@@ -349,8 +350,9 @@ def make_tier(one_cluster, monkeypatch):
         tier.shutdown()
 
 
-def run_job(tier, load, chunks):
+def run_job(tier, load, chunks, request=None):
     job = SimpleNamespace(job_id=7, keys=[*chunks], chunk_ids=np.array([*chunks.values()]), is_promotion=load)
+    job.req_context = request
     (tier.submit_load if load else tier.submit_store)(job)
     assert tier.has_pending_work()
     tier.drain_jobs()
@@ -439,6 +441,19 @@ def test_vllm_loses_the_tail_of_a_prompt_first(make_tier):
         assert run_job(tier, False, dict.fromkeys(part, 0)).success
     assert [*map(tier.lookup, keys)] == ["hit"] * 6
     tier.get_finished_jobs()
+    assert run_job(tier, False, dict.fromkeys([b"w", b"x", b"y", b"z"], 0)).success
+    assert [tier.lookup(key) == "hit" for key in keys] == HEAD_KEPT
+
+
+@pytest.mark.parametrize("turns", [1, 2])
+def test_vllm_loses_the_tail_first_though_its_scheduler_never_touches(make_tier, turns):
+    """In a chat's second turn, vLLM has the head itself, and names it only in the request's context."""
+    tier, keys = make_tier(np.ones((1, PAGE), np.int8), capacity=2 * MIB), [*map(str.encode, PROMPT)]
+    first = SimpleNamespace(req_id="first")
+    second = SimpleNamespace(req_id="second", _offload_key_positions={key: key[0] for key in keys[::-1]})
+    assert tier.lookup(keys[0], first) == "miss"
+    assert run_job(tier, False, dict.fromkeys(keys[:3], 0), first).success
+    assert run_job(tier, False, dict.fromkeys(keys[3:], 0), [first, second][turns - 1]).success
     assert run_job(tier, False, dict.fromkeys([b"w", b"x", b"y", b"z"], 0)).success
     assert [tier.lookup(key) == "hit" for key in keys] == HEAD_KEPT
 
@@ -541,6 +556,39 @@ def test_vllm_shares_no_chunk_between_byte_orders(make_tier, monkeypatch):
     assert make_tier(chunks).lookup(b"a") == "hit"
     monkeypatch.setitem(sys.modules, "vllm", SimpleNamespace(__version__="99"))
     assert make_tier(chunks).lookup(b"a") == "miss"
+
+
+def test_vllm_shares_no_chunk_between_servers_that_compute_other_kv(make_tier):
+    def connector(vllm_config):
+        return make_tier(np.ones((2, 100), np.int8))
+
+    def server(rope="default", **changes):
+        text = SimpleNamespace(rope_parameters={"rope_type": rope})
+        model = {"hf_text_config": text, "max_model_len": 4096, "hf_overrides": lambda config: config}
+        return connector(SimpleNamespace(model_config=SimpleNamespace(**model | changes)))
+
+    assert all(run_job(server(rope), False, {b"a": 0}).success for rope in ["default", "longrope"])
+    assert server(max_model_len=8192).lookup(b"a") == "hit"
+    for changes in [
+        {"rope": "yarn"},
+        {"rope": "longrope", "max_model_len": 8192},
+        {"hf_overrides": {"rms_norm_eps": 0.1}},
+        {"quantization": "fp8"},
+    ]:
+        assert server(**changes).lookup(b"a") == "miss"
+
+
+@pytest.mark.parametrize("source", ["runtime_context.get_server_args", "server_args.get_global_server_args"])
+def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storage, monkeypatch, source):
+    def server(**arguments):
+        module, name = source.split(".")
+        stand_in = SimpleNamespace(**{name: lambda: SimpleNamespace(**arguments)})
+        monkeypatch.setitem(sys.modules, f"sglang.srt.{module}", stand_in)
+        return make_storage()
+
+    assert server(port=1).set("a", Tensor(np.ones(8))) and server(port=2).exists("a")
+    assert not server(json_model_override_args='{"rope_scaling": {"factor": 2}}').exists("a")
+    assert not server(quantization="fp8").exists("a")
 
 
 def test_vllm_refuses_a_byte_order_that_it_cannot_tell_until_it_is_told(make_tier):
@@ -917,3 +965,28 @@ class TestBetweenHosts:
         assert run_job(reader, True, {b"a": 0, b"b": 1}).success and (target == source).all()
         assert run_job(reader, False, {b"a": 0, b"c": 1}).transfer_bytes == 643 * KIB
         assert reader.lookup(b"c", None) == "hit"
+
+    def test_vllm_keeps_the_latest_of_prompts_that_it_looked_up_in_one_step(self, make_tier):
+        tier = make_tier(np.ones((1, PAGE), np.int8), shared=True, capacity=2 * MIB)
+        other = make_tier(np.ones((1, PAGE), np.int8), shared=True)
+        requests = {b"%d" % number: SimpleNamespace(req_id=str(number)) for number in range(12)}
+        assert settled_lookups(tier, requests) == ["miss"] * 12
+        for key, request in requests.items():
+            assert run_job(tier, False, {key: 0}, request).success
+        assert settled_lookups(other, requests) == ["miss"] * 4 + ["hit"] * 8
+
+    def test_vllm_gives_a_new_request_no_old_answer(self, make_tier):
+        tier, other = (make_tier(np.ones((1, 100), np.int8), shared=True) for _ in range(2))
+        assert settled_lookups(tier, {b"a": SimpleNamespace(req_id="first")}) == ["miss"]
+        assert run_job(other, False, {b"a": 0}).success
+        time.sleep(1)  # for which an answer is fresh
+        assert settled_lookups(tier, {b"a": SimpleNamespace(req_id="second")}) == ["hit"]
+
+
+def settled_lookups(tier, requests):
+    def step():
+        tier.get_finished_jobs()
+        results = [tier.lookup(key, request) for key, request in requests.items()]
+        return "retry" not in results and results
+
+    return wait_until(step)

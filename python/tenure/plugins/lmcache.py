@@ -56,8 +56,7 @@ class Connector:
         wanted, views = [*map(_short, keys)], list(memoryviews)
 
         def get() -> _Outcome:
-            # A serialized value may be shorter than the buffer that LMCache sets aside for it.
-            loaded = self._cache.load(wanted, views, exact=False)
+            loaded = self._cache.load(wanted, views)
             # Some versions of LMCache ignore the list, and take success to mean that every buffer was filled.
             return *_verdict(loaded.count(False), "found"), loaded
 

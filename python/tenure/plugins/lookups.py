@@ -9,8 +9,8 @@ from concurrent.futures import Future
 from tenure.plugins import Threads, call_in_forked_children
 from tenure.plugins.prompts import REMEMBERED, PromptCache
 
-# An answer is asked for again after the first of these. It is used until the second, so that all of a
-# waiting request's keys have one in the same step.
+# An answer is asked for again after the first of these. Requests that had begun by then use it until the
+# second, so that all of a waiting request's keys have one in the same step.
 _FRESH_FOR, _USABLE_FOR = 1.0, 10.0
 
 
@@ -21,7 +21,7 @@ class Lookups:
         self._cache = cache
         self._step: list[bytes] = []  # the keys that the end of this step attends to
 
-    def has(self, key: bytes) -> bool | None:
+    def has(self, key: bytes, request_began: float) -> bool | None:
         """None: ask again in a later step."""
         if found := self._cache.touch(key):
             self._step.append(key)
@@ -57,12 +57,12 @@ class SharedLookups(Lookups):
         self._stored: list[list[bytes]] = []
         call_in_forked_children(self._forget_parent)
 
-    def has(self, key: bytes) -> bool | None:
+    def has(self, key: bytes, request_began: float) -> bool | None:
         found, since = self._answers.get(key, (False, -_USABLE_FOR))
         age = time.monotonic() - since
         if age >= _FRESH_FOR:
             self.touch([key])
-        return found if age < _USABLE_FOR else None
+        return found if age < _USABLE_FOR and request_began < since + _FRESH_FOR else None
 
     def touch(self, keys: list[bytes]) -> None:
         self._step += [key for key in keys if key not in self._asked]
@@ -80,8 +80,8 @@ class SharedLookups(Lookups):
             keys = self._stored.pop()
             self._remember(keys, [True] * len(keys))
         if self._step:
-            keys, self._step = self._step, []
-            self._batches[self._threads.submit(self._cache.find, keys)] = keys
+            keys, self._step = self._step[::-1], []
+            self._batches[self._threads.submit(self._cache.touch_many, keys)] = keys
 
     def are_pending(self) -> bool:
         return bool(self._asked)

@@ -42,10 +42,8 @@ class PromptCache(Cache):
                 self._previous.popitem(last=False)
         return found
 
-    def load(
-        self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = (), *, exact: bool = True
-    ) -> list[bool]:
-        sizes = self.get_many_into(keys[::-1], pages[::-1], exact=exact)
+    def load(self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = ()) -> list[bool]:
+        sizes = self.get_many_into(keys[::-1], pages[::-1], exact=True)
         self._touch_head(keys, before)
         return [size is not None for size in reversed(sizes)]
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import importlib
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -27,6 +28,7 @@ _CLEAR_WITHIN = 10.0  # seconds, which outlast a device's restart
 _PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
+_SERVER_FIELDS = ("revision", "json_model_override_args", "dtype", "quantization", "quantization_param_path")
 _POOL_FIELDS = (
     *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
     *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
@@ -66,7 +68,8 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
         model = (namespace, storage_config.model_name, describe(storage_config, *_CONFIG_FIELDS))
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
-        self._layout = digest(*model, direct, rank, tokens_alone, version_of("sglang"))
+        server = describe(_server_args(), *_SERVER_FIELDS)
+        self._layout = digest(*model, server, direct, rank, tokens_alone, version_of("sglang"))
         self._cache = PromptCache(lambda key: key[_PREFIX:], namespace=namespace, **cache_options(extra))
         # An SGLang that lacks that interface passes tensors, whatever the option says.
         self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")
@@ -258,6 +261,16 @@ def _pages(pool: Any, indices: Tensor, count: int) -> list[list[Buffer]]:
     if odd or not each:
         raise ValueError(f"{len(parts)} parts of the host pool do not make {count} pages")
     return [parts[start : start + each] for start in range(0, len(parts), each)]
+
+
+def _server_args() -> object:
+    """A backend is not given them, but it runs in a process that has them."""
+    for module, name in [("runtime_context", "get_server_args"), ("server_args", "get_global_server_args")]:
+        if get := getattr(sys.modules.get(f"sglang.srt.{module}"), name, None):
+            with contextlib.suppress(ValueError):  # outside a server
+                return get()
+            break
+    return None
 
 
 def _hashes_tokens_alone() -> bool:

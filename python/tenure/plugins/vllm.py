@@ -9,7 +9,7 @@ import os
 import sys
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, wait
 from typing import Any
 
@@ -37,6 +37,24 @@ from tenure.plugins.prompts import REMEMBERED, PromptCache
 _MISS_AFTER_FAILURE = 10.0
 # What a job calls its places in the primary tier, since vLLM's pull request 52615 and before it.
 _PLACES = ("chunk_ids", "block_ids")
+_POSITION_FIELDS = (
+    *("rope_parameters", "rope_scaling", "rope_theta", "partial_rotary_factor"),
+    *("max_position_embeddings", "sliding_window"),
+)
+_MOST_REQUESTS = 4096  # that are remembered, should vLLM not say when they finish
+
+
+_Move = Callable[[list[bytes], list[memoryview], list[bytes]], list[bool]]
+
+
+@dataclasses.dataclass
+class _Request:
+    began: float = 0.0
+    positions: dict[bytes, int] = dataclasses.field(default_factory=dict)  # of the keys seen, in its prompt
+
+    def note(self, keys: Iterable[bytes]) -> None:
+        for key in keys:
+            self.positions.setdefault(key, len(self.positions))
 
 
 class TenureTier(SecondaryTierManager):  # type: ignore[misc]
@@ -65,7 +83,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._chunk_bytes = primary_kv_view.nbytes // len(primary_kv_view)
         self._memory = primary_kv_view.cast("B")
         weights = weights_namespace(namespace, "the tier's config")
-        self._format = digest(weights, self._chunk_bytes, _layout(offloading_spec, order)).encode()
+        self._format = digest(weights, self._chunk_bytes, _model(), _layout(offloading_spec, order)).encode()
         self._cache = PromptCache(namespace=weights, **cache_options(options))
         shared = _options.flag("shared", cache_options(options).get("shared", False))
         self._lookups = (SharedLookups if shared else Lookups)(self._cache)
@@ -73,6 +91,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._missed: OrderedDict[bytes, bool] = (
             OrderedDict()
         )  # counted, and not stored since; changed likewise
+        self._requests: OrderedDict[str, _Request] = OrderedDict()
         # Requests wait for loads, so these never queue behind stores.
         self._loaders = Threads(threads, "tenure-vllm-load")
         self._storers = Threads(threads, "tenure-vllm-store")
@@ -80,8 +99,9 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         call_in_forked_children(self._forget_parent)
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
+        request = self._note(req_context, [key])
         key = self._format + key
-        found = key not in self._failed and self._lookups.has(key)
+        found = key not in self._failed and self._lookups.has(key, request.began)
         if found is None:
             return LookupResult.RETRY
         if not found:
@@ -90,13 +110,14 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         return LookupResult.HIT
 
     def touch(self, keys: Collection[bytes], req_context: Any = None) -> None:
+        self._note(req_context, keys)
         self._lookups.touch([self._format + key for key in keys])
 
     def submit_store(self, job_metadata: Any) -> None:
-        self._jobs.add(self._storers.submit(self._run, self._store, job_metadata))
+        self._submit(self._storers, self._store, job_metadata)
 
     def submit_load(self, job_metadata: Any) -> None:
-        self._jobs.add(self._loaders.submit(self._run, self._load, job_metadata))
+        self._submit(self._loaders, self._load, job_metadata)
 
     def get_finished_jobs(self) -> list[Any]:
         """vLLM calls this at every step."""
@@ -114,6 +135,9 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def on_new_request(self, req_context: Any) -> Any:
         return RequestOffloadingContext()
 
+    def on_request_finished(self, req_context: Any) -> None:
+        self._requests.pop(getattr(req_context, "req_id", ""), None)
+
     def drain_jobs(self) -> None:
         wait(self._jobs)
 
@@ -128,6 +152,22 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def _forget_parent(self) -> None:
         self._jobs.clear()
 
+    def _note(self, context: Any, keys: Iterable[bytes]) -> _Request:
+        if (name := getattr(context, "req_id", None)) is None:
+            return _Request()
+        request = self._requests.get(name) or self._requests.setdefault(name, _Request(time.monotonic()))
+        if len(self._requests) > _MOST_REQUESTS:
+            self._requests.popitem(last=False)
+        request.note(keys)
+        return request
+
+    def _submit(self, threads: Threads, move: _Move, job: Any) -> None:
+        context = getattr(job, "req_context", None)
+        seen = self._note(context, job.keys).positions
+        # vLLM's own list also has the chunks that it found in a nearer tier, and so never looked up here.
+        positions = dict(getattr(context, "_offload_key_positions", None) or seen)
+        self._jobs.add(threads.submit(self._run, move, job, positions))
+
     def _count_miss(self, key: bytes) -> None:
         """Once, though vLLM asks again at every step while the request waits."""
         if key not in self._missed:
@@ -136,38 +176,40 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         if len(self._missed) > REMEMBERED:
             self._missed.popitem(last=False)
 
-    def _store(self, given: list[bytes], views: list[memoryview]) -> list[bool]:
+    def _store(self, given: list[bytes], views: list[memoryview], before: list[bytes]) -> list[bool]:
         """A key is a hash of its tokens, so a chunk that is there already need not be written again."""
         chunks = dict(zip(given, views, strict=True))
         there = self._cache.touch_many(chunks)
         keys = [key for key, found in zip(chunks, there, strict=True) if not found or key in self._failed]
         # vLLM looks no further than a prompt's first miss. The others show only here, once computed.
         self._cache.count_misses(sum(not self._missed.pop(key, False) for key in keys))
-        stored = self._cache.store(keys, [chunks[key] for key in keys])
+        stored = self._cache.store(keys, [chunks[key] for key in keys], before)
         for key in itertools.compress(keys, stored):
             self._failed.pop(key, None)
         self._lookups.note_stored([*itertools.compress(keys, stored)])
         if any(there):
-            self._cache.find([*chunks])
+            self._cache.find([*chunks], before)
         return stored
 
-    def _load(self, keys: list[bytes], views: list[memoryview]) -> list[bool]:
+    def _load(self, keys: list[bytes], views: list[memoryview], before: list[bytes]) -> list[bool]:
         loaded = [False] * len(keys)
         try:
-            loaded = self._cache.load(keys, views)
+            loaded = self._cache.load(keys, views, before)
             return loaded
         finally:
             for key, done in zip(keys, loaded, strict=True):
                 if not done:
                     self._failed[key] = time.monotonic() + _MISS_AFTER_FAILURE
 
-    def _run(self, move: Callable[[list[bytes], list[memoryview]], list[bool]], job: Any) -> Any:
+    def _run(self, move: _Move, job: Any, positions: dict[bytes, int]) -> Any:
         began, size = time.monotonic(), self._chunk_bytes
         try:
             places = getattr(job, _PLACES[0] if hasattr(job, _PLACES[0]) else _PLACES[1])
             starts = (int(number) * size for number in places)
             views = [self._memory[at : at + size] for at in starts]
-            moved = move([self._format + key for key in job.keys], views)
+            first = min((positions.get(key, 0) for key in job.keys), default=0)
+            before = sorted((at, self._format + key) for key, at in positions.items() if at < first)
+            moved = move([self._format + key for key in job.keys], views, [key for _, key in before])
         except Exception:  # vLLM would keep the job's chunks for ever if it got no result
             log.exception("cannot move the chunks of vLLM's job %d", job.job_id)
             return JobResult(job_id=job.job_id, success=False)
@@ -192,6 +234,22 @@ def _check_jobs() -> None:
                 f"this vLLM's {name} has {', '.join(sorted(fields))}, and the tier needs job_id, keys and "
                 f"{' or '.join(_PLACES)}: upgrade Tenure, or use an earlier vLLM"
             )
+
+
+def _model() -> list[object]:
+    """The settings that make one checkpoint compute other KV. A tier is not given them, but its makers are."""
+    frame = inspect.currentframe()
+    while frame and "vllm_config" not in frame.f_locals:
+        frame = frame.f_back
+    model = getattr(frame and frame.f_locals["vllm_config"], "model_config", None)
+    positions = describe(getattr(model, "hf_text_config", None), *_POSITION_FIELDS)
+    overrides = getattr(model, "hf_overrides", None)
+    return [
+        describe(model, "revision", "dtype", "quantization"),
+        positions,
+        describe(model, "max_model_len") if "longrope" in str(positions) else None,  # it chooses the factors
+        None if callable(overrides) else str(overrides),
+    ]
 
 
 def _layout(spec: Any, stated_order: str | None) -> list[object]:
