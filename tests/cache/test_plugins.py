@@ -63,8 +63,8 @@ def test_lmcache_sets_finds_gets_and_deletes(connector):
     assert [*map(bytes, targets)] == values
     assert complete(connector, connector.submit_batch_delete([keys[1], "evicted"])) == (True, [True, True])
     targets[2] = view(bytes(644 * KIB))
-    assert complete(connector, connector.submit_batch_get(keys, targets)) == (False, [True, False, True])
-    assert bytes(targets[2]) == values[2] + bytes(KIB)
+    assert complete(connector, connector.submit_batch_get(keys, targets)) == (False, [True, False, False])
+    assert bytes(targets[2]) == bytes(644 * KIB)
 
 
 def test_lmcache_keeps_what_it_has_looked_up(one_cluster):
@@ -932,9 +932,10 @@ class TestBetweenHosts:
         with closing(Connector(head=0, **options)) as writer, closing(Connector(head=1, **options)) as reader:
             assert complete(writer, writer.submit_batch_set(["a"], [view(b"page")])) == (True, None)
             assert complete(reader, reader.submit_batch_exists(["a", "b"])) == (True, [True, False])
-            target = view(bytes(5))
+            assert complete(reader, reader.submit_batch_get(["a"], [view(bytes(5))])) == (False, [False])
+            target = view(bytes(4))
             assert complete(reader, reader.submit_batch_get(["a"], [target])) == (True, [True])
-        assert bytes(target) == b"page\0"
+        assert bytes(target) == b"page"
 
     def test_sglang(self, make_storage):
         source, target = HostPool(), HostPool()
