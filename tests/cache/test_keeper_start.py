@@ -1,5 +1,6 @@
 """The first user starts a keeper from wherever Python and the package lie."""
 
+import os
 import sys
 
 from harness import BUILD, run
@@ -16,5 +17,5 @@ sys.path.insert(0, {str(odd)!r})
 from tenure.cache import Cache
 assert Cache({str(one_cluster.dir)!r}, 0, timeout=20).set("key", b"value")
 """
-    run(odd / "python3", "-c", program)
+    run(odd / "python3", "-c", program, env=os.environ)  # with any sanitizer
     assert open_cache(one_cluster).get("key") == b"value"

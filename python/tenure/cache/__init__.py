@@ -22,7 +22,9 @@ Key = str | bytes
 
 # A wheel has no `tenure` program, so this very package runs the keeper.
 _IMPORT_PATH = Path(__file__).absolute().parents[2]
-_RUN = "import runpy, sys; sys.path.insert(0, sys.argv.pop(1)); runpy.run_module('tenure.cache', None, '__main__')"
+_RUN = """import runpy, sys
+sys.path.insert(0, sys.argv.pop(1))
+runpy.run_module("tenure.cache", run_name="__main__")"""
 _KEEPER_COMMAND = [sys.executable, "-P", "-c", _RUN, str(_IMPORT_PATH)]
 
 

@@ -237,7 +237,7 @@ def _check_jobs() -> None:
 
 
 def _model() -> list[object]:
-    """The settings that make one checkpoint compute other KV. A tier is not given them, but its makers are."""
+    """What makes one checkpoint compute other KV. A tier is not told that, but its makers are."""
     frame = inspect.currentframe()
     while frame and "vllm_config" not in frame.f_locals:
         frame = frame.f_back
