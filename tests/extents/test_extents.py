@@ -375,10 +375,10 @@ def test_workers_that_comply_make_room_for_an_extent(configure):
 def test_workers_that_ignore_defragmentation_lose_nothing(configure):
     cluster, claims = aged_pool(configure)
     owned = cluster.status()["owned"]
-    heard = next(iter(claims)).release_requests()
+    queues = [worker.release_requests() for worker in claims]
     claimer = cluster.connect(0)
     assert try_extent(claimer) is None
-    assert heard.get(timeout=30).to_defragment
+    assert all(heard.get(timeout=30).to_defragment for heard in queues)
     assert try_extent(claimer) is None
     assert cluster.status()["owned"] == owned
 
