@@ -14,12 +14,14 @@ constexpr int kStallMargin = 3;
 void Lateness::judge_among(Peers& peers) {
   peers_ = &peers;
   session_.claims().waits().allow_for([this] { return session_.lost() ? 0s : peers_->congestion(); });
-  session_.claims().on_silence([this] {
-    if (session_.lost() || late_.exchange(true)) return;
-    since_ = session_.runtime().now();
-    probe();
-    peers_->lateness_changed();
-  });
+  session_.claims().on_silence([this] { begin(); });
+}
+
+void Lateness::begin() {
+  if (session_.lost() || late_.exchange(true)) return;
+  since_ = session_.runtime().now();
+  probe();
+  peers_->lateness_changed();
 }
 
 void Lateness::need() {

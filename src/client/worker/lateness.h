@@ -3,7 +3,8 @@
 //
 //  1. A wait that most of the devices in use share, or two prompt ones, is congestion. It makes none of them
 //     late, since to leave one for another would only add work.
-//  2. A device is late once a reply is overdue, both for that device and for the congestion.
+//  2. A device is late once a reply is overdue, both for that device and for the congestion. One that refuses
+//     connections is late before any more victims are chosen.
 //  3. While another device is prompt, it stays late until it answers with no stall. One stall may be chance,
 //     but after two it must do so for a while. Any answer will do if an insert would otherwise be refused.
 #pragma once
@@ -28,6 +29,7 @@ class Lateness {
   // REQUIRES: they last until the session is lost.
   void judge_among(Peers& peers);
 
+  void begin();                                                        // unless it is late already
   bool late() const { return late_.load(std::memory_order_relaxed); }  // any thread may ask
   Duration late_for() const { return late() ? session_.runtime().now() - since_ : 0s; }
   bool was_late_since(Instant time) const { return late() || since_ >= time; }

@@ -462,6 +462,42 @@ TEST_P(StalledDevice, LetsAnInsertThatWaitsEvictAgainOnceItAnswers) {
 
 INSTANTIATE_TEST_SUITE_P(Stalls, StalledDevice, testing::Values(200ms, 2s));
 
+// Its next insert goes by a glance, and its oldest claims lie on a device that has just fallen silent.
+class SilentDevice : public testing::Test {
+ protected:
+  SilentDevice() {
+    cache.fill({1});
+    cache.pool.pass(300ms);
+    EXPECT_FALSE(cache.add({1}));
+    std::ranges::stable_sort(cache.held, {}, [](const Handle& claim) { return claim->tenancy->device; });
+    cache.pool.down[0] = true;
+  }
+
+  Cache cache{2};
+  Task<> managing = cache.count_all_devices();
+};
+
+// It refuses connections before any reply is overdue.
+TEST_F(SilentDevice, CostsThreeVictimsAtMostAsItRestarts) {
+  DeviceSession& session = cache.core.router().tenancy(0)->session;
+  const Task<bool> dialling = session.reachable();
+  while (cache.core.router().answers(0)) {
+    session.claims().hang_up();
+    cache.pool.pass(100us);
+  }
+  ASSERT_FALSE(session.late());
+  EXPECT_FALSE(cache.insert({1}));
+  EXPECT_LE(cache.victims, 3);
+}
+
+// Each victim there is kept for another call.
+TEST_F(SilentDevice, IsAskedOnceVictimsHaveStoppedHelping) {
+  const auto others = cache.core.router().tenancy(0)->outbox.earmark(Cache::kBlocks, cache.pool.now() + 1h);
+  others->blocks = Cache::kBlocks;
+  EXPECT_FALSE(cache.insert({1}));
+  EXPECT_LE(cache.victims, 16);
+}
+
 TEST(Insert, GetsItsVictimsBlocksFromADeviceThatAnswersButIsStillLate) {
   for (const BlockCount blocks : {1, 16}) {
     Cache cache(2);

@@ -30,11 +30,13 @@ class Victims {
       gave_on_.set(victim->tenancy->device);
       const auto earmark = earmarks.find(victim->tenancy->device);
       if (earmark != earmarks.end()) earmark->second->blocks += victim->entries.size();
+      given_ += victim->entries.size();
       return victim->entries.size();
     }
     return 0;
   }
 
+  BlockCount given() const { return given_; }
   DeviceSet gave_on() const { return gave_on_; }
   bool may_go_on() const { return !ran_out_ && late_ < most_late_; }
   bool may_go_on_later() const { return !ran_out_; }  // once the late devices answer
@@ -56,6 +58,7 @@ class Victims {
   unsigned late_ = 0;
   DeviceSet late_on_;
   DeviceSet gave_on_;
+  BlockCount given_ = 0;
   unsigned dead_ = 0;
   bool ran_out_ = false;
 };
