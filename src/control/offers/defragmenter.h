@@ -1,20 +1,23 @@
-// When a contiguous claim fails although there is room, a manager asks the holders of the emptiest segments
-// to let those blocks go, and keeps small claims out of them meanwhile. It only asks.
+// The two steps by which a manager makes room for a contiguous claim: it keeps small claims out of a place,
+// which costs nobody anything, and it asks the holders there to let their blocks go. It only asks.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/offers/request.h"
 #include "core/protocol/clearing.h"
 
 namespace tenure::offers {
 
-// Asks the holders of `words`, which begin at `first`. Returns the heads, by when their requests lapse.
-Task<std::multimap<DeviceTime, Head>> ask_to_vacate(Channel& channel, const Layout& layout, Block first,
-                                                    std::span<const Word> words,
-                                                    std::optional<Clearing::Party> cleared_for);
+inline constexpr Duration kAskFor = 2s;  // how long either step stands
 
-// Never ends.
-Task<> defragment(Channel& channel, Layout layout);
+// Takes that wish for a run off the device, and keeps small claims out of its emptiest places. False if
+// another manager has taken it.
+Task<bool> take_wish(Channel& channel, const Layout& layout, BlockCount wanted);
+
+// Asks those workers for their blocks in the place. Returns their heads, by when their requests lapse.
+Task<std::multimap<DeviceTime, Head>> ask_to_vacate(Channel& channel, const Layout& layout, Clearing place,
+                                                    bool is_kept, std::set<Clearing::Party> workers);
 
 }  // namespace tenure::offers

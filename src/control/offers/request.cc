@@ -68,12 +68,16 @@ Task<Status> post_request(Channel& channel, const Layout& layout, Head head, Req
   const Reply places = co_await load_places(channel, layout, head, kRequestsPerHead);
   if (!places.ok()) co_return places.status;
   request.written = request.until = places.now + lifetime;
-  for (size_t index = 0; index < kRequestsPerHead; ++index) {
+  // Managers soon ask again, so in a second pass their requests to defragment give way to an operator's.
+  const size_t passes = request.wish == Wish::kDefragment ? 1 : 2;
+  for (size_t step = 0; step < passes * kRequestsPerHead; ++step) {
+    const size_t index = step % kRequestsPerHead;
     const auto other = read_as<Request>(places.payload, index);
     const DeviceTime old = other.until;
     const bool is_fenced =
         other.written == old && other.incarnation != Incarnation{} && other.incarnation < request.incarnation;
-    if (old > places.now && !is_fenced) continue;
+    const bool gives_way = step != index && other.written == old && other.wish == Wish::kDefragment;
+    if (old > places.now && !is_fenced && !gives_way) continue;
     const Address place = place_of(layout, head, index);
     const Reply taken = co_await channel.cas(place, bits_of(old), bits_of(request.until));
     if (!taken.ok()) co_return taken.status;

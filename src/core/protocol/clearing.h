@@ -26,6 +26,9 @@ struct Clearing {
   constexpr bool has(uint32_t group) const { return group >= first_group && group - first_group < groups; }
   constexpr Block first() const { return Block{} + BlockCount{first_group} * kGroup; }
   constexpr BlockCount blocks() const { return BlockCount{groups} * kGroup; }
+  constexpr BlockCount blocks_within(const Layout& layout) const {
+    return std::min(blocks(), layout.blocks - std::min<BlockCount>(layout.blocks, raw(first())));
+  }
 
   uint64_t first_group : 21 = 0;
   uint64_t groups : 12 = 0;

@@ -23,8 +23,8 @@ struct Request {
   // request, which goes by kept_in_all(), since a worker may give back blocks of any device.
   uint32_t order = 0;
   Tag tag;
-  // For kAmount: what each slot may go on holding here. For kDefragment: not 0 for the slot that wants the
-  // run.
+  // For kAmount: what each slot may go on holding here. For kDefragment: not 0 for a slot that is not
+  // asked.
   std::array<uint32_t, kMaxSlots> keep{};
   DeviceTime written{};  // equal to `until` once the rest is stored
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "control/offers/defragmenter.h"
 #include "control/pool/within.h"
 
 namespace tenure::manager {
@@ -11,14 +10,15 @@ namespace {
 using enum WorkerRecord::Flag;
 
 constexpr Duration kLongestStep = 2s;
-constexpr Duration kAskAgain = 1s;
-constexpr Duration kRest = 400ms;       // of a run for which no device had a place
-constexpr BlockCount kSparePart = 256;  // of the pool, at most
+constexpr Duration kWishLasts = 2s;         // in an ample pool, workers take a second to begin their records
+constexpr Duration kBetweenWishes = 250ms;  // of one device
+constexpr Duration kRest = 400ms;           // of a run for which no device had a place
+constexpr BlockCount kSparePart = 256;      // of the pool, at most
 
 // A listener frees the very blocks that it is asked for. The others free them when their turn comes.
 std::optional<unsigned> slowness_of(const WorkerUse& worker) {
   if (!worker.recorded || worker.record.has(kFirm)) return std::nullopt;
-  if (worker.record.has(kListens)) return 1;
+  if (worker.record.has(kListens)) return kListener;
   if (!worker.record.has(kEvicts)) return 64;
   return worker.record.want > 0 ? std::optional(16U) : std::nullopt;
 }
@@ -42,6 +42,13 @@ bool needs_a_spare(const PoolUse& pool) {
 bool is_same(Clearing one, Clearing other) {
   other.renewed = one.renewed;
   return std::bit_cast<uint64_t>(one) == std::bit_cast<uint64_t>(other);
+}
+
+// That may be the very run, which must not be asked to leave.
+bool has_newcomer(std::span<const Word> before, std::span<const Word> now) {
+  return !before.empty() && !std::ranges::equal(before, now, [](Word old, Word word) {
+    return word.is_free() || holder_of(word) == holder_of(old);
+  });
 }
 
 // Puts `next` in the place of `expected`, or of one that has lapsed. A lost race shows in the next step.
@@ -78,7 +85,7 @@ void RunMaker::tend(PoolUse& pool) {
       pool.devices[place_->device].cleared = place_->free;
     }
   }
-  if (stepping_.running() || (waiters_.empty() && !place_)) return;
+  if (stepping_.running() || (waiters_.empty() && !place_ && !has_wish())) return;
   std::vector<size_t> devices;
   for (size_t device = 0; device < pool.devices.size(); ++device) {
     if (pool.devices[device].answers) devices.push_back(device);
@@ -104,14 +111,16 @@ void RunMaker::note_waiters(const PoolUse& pool) {
   const auto has_waiter = [](const HostUse& host) {
     return std::ranges::any_of(host.workers, &WorkerRecord::lacks_a_run, &WorkerUse::record);
   };
-  if (std::ranges::none_of(pool.hosts, has_waiter) && (waiters_.empty() || place_)) return;
+  if (std::ranges::none_of(pool.hosts, has_waiter) && (waiters_.empty() || place_) && !has_wish()) return;
   slowness_.clear();
   const PoolUse hopeful = without_hopeless_claims(pool);
   for (const HostUse& host : hopeful.hosts) {
     for (const WorkerUse& worker : host.workers) {
       const Party party = party_of(host, worker);
       if (const std::optional<unsigned> slowness = slowness_of(worker)) slowness_[party] = *slowness;
-      if (worker.record.lacks_a_run()) note(party, worker.record.claim, host.lacks);
+      if (!worker.record.lacks_a_run()) continue;
+      note(party, worker.record.claim, host.lacks);
+      waited_at_ = runtime_.now();
     }
   }
 }
@@ -122,6 +131,7 @@ Task<> RunMaker::step_in_time(std::vector<size_t> devices) {
 }
 
 Task<bool> RunMaker::step(std::vector<size_t> devices) {
+  co_await serve_wish();
   co_await follow_standing(std::move(devices));
   if (!place_) co_await choose_next();
   if (!place_) co_return false;
@@ -160,7 +170,8 @@ Task<> RunMaker::follow_standing(std::vector<size_t> devices) {
 // The spare comes after all others.
 std::optional<RunMaker::Party> RunMaker::next_due() const {
   const auto is_due = [this](const auto& each) {
-    return runtime_.now() >= each.second.rests_until && (each.first != kSpare || waiters_.size() == 1);
+    return runtime_.now() >= each.second.rests_until && vacating_.may_begin(each.second.blocks) &&
+           (each.first != kSpare || waiters_.size() == 1);
   };
   auto next = std::find_if(waiters_.upper_bound(last_), waiters_.end(), is_due);
   if (next == waiters_.end()) next = std::ranges::find_if(waiters_, is_due);
@@ -202,20 +213,15 @@ Task<bool> RunMaker::keep_up(Place& place) {
   control::ManagerPort& port = replicas_.ports()[place.device];
   const Party party = place.clearing.party;
   const Block first = place.clearing.first();
-  const BlockCount blocks = std::min(place.clearing.blocks(), beyond(port.layout.blocks, raw(first)));
+  const BlockCount blocks = place.clearing.blocks_within(port.layout);
   if (!waiters_.contains(party) || waiters_.at(party).blocks > blocks) co_return false;
   co_await replace(port, place.clearing, place.clearing);
-  const Reply table = co_await port.reader.load(port.layout.table.at(raw(first)), blocks * sizeof(Word));
+  const Reply table = co_await read(place);
   if (!table.ok() || !waiters_.contains(party)) co_return false;
 
   const std::vector<Word> words = read_all<Word>(table.payload);
-  const auto is_won = [party](Word word) {
-    const Owner owner = word.owner();
-    return owner.state() == BlockState::kOwned && Clearing::party_of(owner.head(), owner.slot()) == party;
-  };
   Waiter& waiter = waiters_.at(party);
-  if (std::ranges::any_of(words, is_won) || std::ranges::count(waiter.devices, place.device) == 0)
-    co_return false;
+  if (is_won(place.clearing, words) || std::ranges::count(waiter.devices, place.device) == 0) co_return false;
   const Instant now = runtime_.now();
   const BlockCount free = std::ranges::count_if(words, &Word::is_free);
   if (std::exchange(place.free, free) < free) place.gained_at = now;
@@ -231,24 +237,76 @@ Task<bool> RunMaker::keep_up(Place& place) {
     waiter.patience *= 2;
     co_return false;
   }
-  if (now < place.asked_at + kAskAgain) co_return true;
-
-  place.asked_at = now;
-  place.requests.erase(place.requests.begin(), place.requests.lower_bound(table.now));
-  std::multimap<DeviceTime, Head> posted =
-      co_await offers::ask_to_vacate(port.reader, port.layout, first, words, party);
-  place.requests.merge(posted);
+  co_await vacating_.ask(port, place.clearing, true, words, slowness_, place.asked);
   co_return true;
 }
 
 // A request that stood on would ask for the run itself.
 Task<> RunMaker::give_up(Place place) {
   control::ManagerPort& port = replicas_.ports()[place.device];
+  Future<Reply> reading = read(place);
   std::vector<Task<>> steps;
   steps.push_back(replace(port, place.clearing, {}));
-  for (const auto& [until, head] : place.requests)
+  for (const auto& [until, head] : place.asked.requests)
     steps.push_back(offers::retract_request(port.reader, port.layout, head, until));
   for (Task<>& each : steps) co_await each;
+  const Reply table = co_await reading;
+  vacating_.judge(place.clearing, read_all<Word>(table.payload), place.asked);
+}
+
+Future<Reply> RunMaker::read(const Place& place) {
+  control::ManagerPort& port = replicas_.ports()[place.device];
+  return port.reader.load(port.layout.table.at(raw(place.clearing.first())),
+                          place.clearing.blocks_within(port.layout) * sizeof(Word));
+}
+
+void RunMaker::hear_wish(size_t device, BlockCount blocks) {
+  if (blocks > 0 && !taking_wishes_[device].running())
+    taking_wishes_[device] = take_wish(device, blocks).in_background();
+}
+
+Task<> RunMaker::take_wish(size_t device, BlockCount blocks) {
+  control::ManagerPort& port = replicas_.ports()[device];
+  const bool taken = co_await offers::take_wish(port.reader, port.layout, blocks);
+  if (taken && blocks <= kMaxClaimBlocks) {
+    wishes_[device] = blocks;
+    wish_until_ = runtime_.now() + kWishLasts;
+  }
+  co_await sleep(runtime_, kBetweenWishes);
+}
+
+Task<> RunMaker::serve_wish() {
+  // Each try of a run that waits leaves a wish too.
+  if (runtime_.now() >= wish_until_ || runtime_.now() < waited_at_ + kFiguresLast) wishes_.clear();
+  if (!wished_place_ && !wishes_.empty() && runtime_.now() >= wish_rests_until_) {
+    wish_rests_until_ = runtime_.now() + kRest;
+    const std::map<size_t, BlockCount> wishes = wishes_;
+    for (const auto& [device, blocks] : wishes) {
+      if (!vacating_.may_begin(blocks)) continue;
+      control::ManagerPort& port = replicas_.ports()[device];
+      const RunTerms terms{blocks, slowness_};
+      const std::optional<Clearing> found = co_await find_place(port.reader, port.layout, terms);
+      if (!found) continue;
+      wished_place_ = Place{device, *found, runtime_.now()};
+      wished_place_->clearing.party = kWisher;
+      break;
+    }
+  }
+  if (!wished_place_) co_return;
+
+  wishes_.clear();
+  Place& place = *wished_place_;
+  const Reply table = co_await read(place);
+  const std::vector<Word> words = read_all<Word>(table.payload);
+  const bool is_over = runtime_.now() > std::max(place.since, place.asked.at) + offers::kAskFor;
+  if (is_over || std::ranges::all_of(words, &Word::is_free) || has_newcomer(place.first_words, words)) {
+    vacating_.judge(place.clearing, words, place.asked);
+    wished_place_.reset();
+    co_return;
+  }
+  if (place.first_words.empty()) place.first_words = words;
+  co_await vacating_.ask(replicas_.ports()[place.device], place.clearing, false, words, slowness_,
+                         place.asked);
 }
 
 }  // namespace tenure::manager

@@ -3,11 +3,12 @@
 //
 // Caches that do not listen empty a place only as they turn over. So while no run waits, a large pool of such
 // caches keeps a spare place ready, and the next run is given that.
+//
+// A run that was refused and does not wait leaves only a wish on the device. While no run waits, a place is
+// chosen and asked for in the same way for that, but is not kept.
 #pragma once
 
-#include "control/offers/request.h"
-#include "control/pool/replicas.h"
-#include "daemons/manager/run_place.h"
+#include "daemons/manager/vacating.h"
 #include "daemons/manager/water_level.h"
 
 namespace tenure::manager {
@@ -19,11 +20,16 @@ class RunMaker {
   // Call it in each round, before the shares are worked out. It takes every run out of `pool` but the one
   // that has a place, and that place's blocks out of the free ones.
   void tend(PoolUse& pool);
+  // Call it with each poll of a device.
+  void hear_wish(size_t device, BlockCount blocks);
+  // It then needs rounds though room is ample, since only those show who would give blocks back.
+  bool has_wish() const { return wished_place_ || runtime_.now() < wish_until_; }
 
  private:
   using Party = Clearing::Party;
   static constexpr Duration kFirstPatience = 2s;
-  static constexpr Party kSpare = UINT16_MAX;  // waits like an add, but never claims
+  static constexpr Party kSpare = UINT16_MAX;   // waits like an add, but never claims
+  static constexpr Party kWisher = kSpare - 1;  // a wish does not say whose it is
 
   struct Waiter {
     BlockCount blocks = 0;
@@ -39,9 +45,9 @@ class RunMaker {
     Instant since;
     Instant seen_at = since;
     Instant gained_at = since;
-    Instant asked_at = Instant::min();
     BlockCount free = 0;
-    std::multimap<DeviceTime, Head> requests{};  // by when they lapse
+    Vacating::Asked asked{};
+    std::vector<Word> first_words{};  // of one that is wished for
   };
 
   void note_waiters(const PoolUse& pool);
@@ -50,6 +56,9 @@ class RunMaker {
   Task<> follow_standing(std::vector<size_t> devices);
   std::optional<Party> next_due() const;
   Task<> choose_next();
+  Task<> take_wish(size_t device, BlockCount blocks);
+  Task<> serve_wish();
+  Future<Reply> read(const Place& place);
   Task<bool> pass_on_spare(Place& place);  // false if it is in a run's way
   Task<bool> keep_up(Place& place);        // false if it should be given up
   Task<> give_up(Place place);
@@ -57,9 +66,16 @@ class RunMaker {
   Runtime& runtime_;
   control::Replicas& replicas_;
   std::map<Party, Waiter> waiters_;
-  std::map<Party, unsigned> slowness_;
+  Slowness slowness_;
+  Vacating vacating_{runtime_};
   std::optional<Place> place_;
-  Party last_ = 0;  // whose turn it was
+  Party last_ = 0;                       // whose turn it was
+  Instant waited_at_ = Instant::min();   // when a run was last seen to wait
+  std::map<size_t, BlockCount> wishes_;  // by device
+  Instant wish_until_ = Instant::min();
+  Instant wish_rests_until_ = Instant::min();
+  std::optional<Place> wished_place_;
+  std::map<size_t, Task<>> taking_wishes_;
   Task<> stepping_;
 };
 

@@ -13,9 +13,9 @@ BlockCount units_for(BlockCount blocks, BlockCount unit) { return (blocks + unit
 
 uint64_t cost_of(Word word, const RunTerms& terms) {
   if (word.is_free()) return 0;
-  const Owner owner = word.owner();
-  const auto found = terms.slowness.find(Clearing::party_of(owner.head(), owner.slot()));
-  return owner.state() == BlockState::kOwned && found != terms.slowness.end() ? found->second : kNever;
+  const std::optional<Clearing::Party> holder = holder_of(word);
+  const auto found = holder ? terms.slowness.find(*holder) : terms.slowness.end();
+  return found != terms.slowness.end() ? found->second : kNever;
 }
 
 // The first segments of some stretches of that `length`.
@@ -33,6 +33,16 @@ std::set<uint32_t> sample(std::span<const Occupancy> used, size_t length, Runtim
 }
 
 }  // namespace
+
+std::optional<Clearing::Party> holder_of(Word word) {
+  const Owner owner = word.owner();
+  if (owner.state() != BlockState::kOwned) return std::nullopt;
+  return Clearing::party_of(owner.head(), owner.slot());
+}
+
+bool is_won(Clearing place, std::span<const Word> words) {
+  return std::ranges::any_of(words, [place](Word word) { return holder_of(word) == place.party; });
+}
 
 std::optional<std::pair<uint64_t, Clearing>> best_place(Block first, std::span<const Word> words,
                                                         const RunTerms& terms) {

@@ -9,10 +9,17 @@
 
 namespace tenure::manager {
 
+// By worker, how slowly it lets go of a given block. One that is missing cannot be counted on to.
+using Slowness = std::map<Clearing::Party, unsigned>;
+inline constexpr unsigned kListener = 1;
+
+std::optional<Clearing::Party> holder_of(Word word);
+// Whether the place's party has some of its `words`.
+bool is_won(Clearing place, std::span<const Word> words);
+
 struct RunTerms {
   BlockCount blocks = 0;
-  // By worker, how slowly it lets go of a given block. One that is missing cannot be counted on to.
-  std::map<Clearing::Party, unsigned> slowness;
+  Slowness slowness;
   std::set<Block> shunned;  // a place must have none of these
 };
 
