@@ -59,4 +59,21 @@ std::optional<EntryRef> EvictionOrder::take_oldest() {
   return std::nullopt;
 }
 
+bool EvictionOrder::has_older(Instant before, uint64_t bytes) const {
+  uint64_t found = 0;
+  const auto count = [&](EntryId id) {
+    const IndexEntry& entry = index_.entry(id);
+    if ((entry.state & state::kStored) != 0 && index_.last_use(id) < before && eligible_(entry))
+      found += entry.room();
+  };
+  // The heap nearly always has enough, which spares a pass over the index.
+  for (const UsedValue& value : heap_) {
+    if (value.ref.is_current(index_.entry(value.ref.id()).state)) count(value.ref.id());
+    if (found >= bytes) return true;
+  }
+  found = 0;
+  for (EntryId id{1}; raw(id) < index_.entries_used() && found < bytes; id = id + 1) count(id);
+  return found >= bytes;
+}
+
 }  // namespace tenure::cache

@@ -247,8 +247,9 @@ bool Index::update(EntryRef ref, Change change) const {
   return false;
 }
 
-uint64_t Index::time_of_use() const {
-  return (Instant::clock::now() - clock_lead_).time_since_epoch().count();
+// An inherited value may have been used before this machine started.
+uint64_t Index::time_of_use(Instant at) const {
+  return (std::max(at.time_since_epoch(), clock_lead_) - clock_lead_).count();
 }
 
 Instant Index::last_use(EntryId id) const {
@@ -257,6 +258,11 @@ Instant Index::last_use(EntryId id) const {
 
 void Index::touch(EntryRef ref) const {
   entry(ref.id()).used.store(time_of_use(), std::memory_order_relaxed);
+}
+
+void Index::raise_use(EntryRef ref, Instant used) const {
+  std::atomic<uint64_t>& noted = entry(ref.id()).used;
+  if (uint64_t last = noted; last < time_of_use(used)) noted.compare_exchange_strong(last, time_of_use(used));
 }
 
 void Index::touch_unfinished(EntryRef ref) const {
@@ -298,8 +304,8 @@ std::optional<uint64_t> Index::noted_digest(const Location& location) const {
   return std::bit_cast<uint64_t>(noted);
 }
 
-bool Index::finish(EntryRef ref) const {
-  touch(ref);
+bool Index::finish(EntryRef ref, Instant last_used) const {
+  entry(ref.id()).used.store(time_of_use(last_used), std::memory_order_relaxed);
   if (!update(ref, [](uint64_t word) { return word & ~state::kWriting; })) return false;
   invalidate_older(ref);
   return true;

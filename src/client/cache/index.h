@@ -68,6 +68,8 @@ class Index {
   std::optional<Location> find(const HashedKey& name, Duration patience) const;
   // Counts as a use of the value.
   void touch(EntryRef ref) const;
+  // The same for a use on another host, unless there has been a later one.
+  void raise_use(EntryRef ref, Instant used) const;
   // A writer's sign of life. It does nothing once the writer has finished.
   void touch_unfinished(EntryRef ref) const;
   Instant last_use(EntryId id) const;  // by this process's clock
@@ -89,7 +91,7 @@ class Index {
   std::optional<uint64_t> noted_digest(const Location& location) const;
   // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to
   // readers, unless it was erased or replaced meanwhile. False if the keeper has taken the reservation back.
-  bool finish(EntryRef ref) const;
+  bool finish(EntryRef ref, Instant last_used = Instant::clock::now()) const;
 
   // Whether readers could see a value.
   bool erase(const HashedKey& name) const;
@@ -152,7 +154,7 @@ class Index {
   uint32_t checksum(EntryId id) const;
   std::atomic<ValuePiece>* digest_place(const Location& location) const;  // null if it has none
 
-  uint64_t time_of_use() const;
+  uint64_t time_of_use(Instant at = Instant::clock::now()) const;
   // The key's entries, newest first.
   SeenEntries walk(const HashedKey& name) const;
   void invalidate(EntryRef ref) const;

@@ -11,7 +11,6 @@ namespace {
 // A frozen block takes no values, so a full cache would evict in vain if many were.
 constexpr BlockCount kMostAtOnce = 16;
 constexpr BlockCount kMostFrozen = 128;  // one part in so many
-constexpr Duration kWritersFinishWithin = 5s;
 constexpr Duration kCopyTimeout = 5s;
 // In which a quota's parts move between devices, or other hosts make room.
 constexpr Duration kRoomComesWithin = 2s;
@@ -48,7 +47,6 @@ bool Relocation::step() {
   drop_undrained();
   const Instant now = Instant::clock::now();
   if (frozen_.empty() && now >= try_again_at_) {
-    frozen_at_ = now;
     const BlockCount most = std::clamp<BlockCount>(store_.block_count() / kMostFrozen, 1, kMostAtOnce);
     for (; frozen_.size() < most && !waiting_.empty(); waiting_.pop_back()) {
       if (still_holds(waiting_.back()) && store_.freeze(waiting_.back().id))
@@ -56,11 +54,8 @@ bool Relocation::step() {
     }
   }
   std::erase_if(frozen_, [this](const Move& move) { return !still_holds(move); });
-  std::vector<BlockId> written_to;
-  for (const Move& move : frozen_) {
-    if (store_.has_writers(move.id)) written_to.push_back(move.id);
-  }
-  if (written_to.empty() && !frozen_.empty()) {
+  const auto has_writers = [this](const Move& move) { return store_.has_writers(move.id); };
+  if (!frozen_.empty() && std::ranges::none_of(frozen_, has_writers)) {
     // All to one device, so that the prompts which lay together still do.
     const std::vector<Era> eras = holder_.eras();
     const auto other =
@@ -70,9 +65,6 @@ bool Relocation::step() {
     if (!target && other != eras.end()) target = *other;
     holder_.set_usual_device(target);
     copying_ = std::async(copy, std::ref(worker_), std::exchange(frozen_, {}));
-  } else if (!written_to.empty() && now > frozen_at_ + kWritersFinishWithin) {
-    store_.evict_blocks(written_to);
-    moved_at_ = now;
   }
   return true;
 }
@@ -142,7 +134,8 @@ void Relocation::finish(Moves moves) {
   const Instant due = std::max({moved_at_, outage_at_, made_way_at_}) + kRoomComesWithin;
   const auto devices = library::GrantReader::survey(worker_, std::min(due, now));
   if (!devices.all_up) outage_at_ = now;
-  const bool lacks_room = now > due && devices.all_up && devices.all_read;
+  const bool lacks_room = now > due && devices.all_up && devices.host_may_hold;
+  if (devices.host_is_drained.value_or(false)) return;  // so its values go to other hosts
   if (lacks_room || now > moved_at_ + kLongestOutage) evict_coldest();
 }
 

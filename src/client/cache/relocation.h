@@ -43,8 +43,7 @@ class Relocation {
   Store& store_;
   const Lender& lender_;
   std::deque<Move> waiting_;  // the coldest first
-  Moves frozen_;              // until their writers have finished
-  Instant frozen_at_{};
+  Moves frozen_;              // until their writers have finished, or been given up
   std::future<Moves> copying_;
   Instant added_at_{};
   Instant moved_at_{};

@@ -32,13 +32,15 @@ class Sessions {
     Instant since;
     std::optional<Grouping> grouping;
   };
-  // Its reservations stand however slow its user is, unless that is paused and another finds no room.
+  // Its reservations stand however slow its user is, unless that is paused and another finds no room, or
+  // they hold up a drain.
   struct UserSession {
     Fd socket;
     std::unique_ptr<net::Loop::Watch> watch;
     std::vector<StatedCapacity> capacities;
     std::vector<EntryRef> reserved;
     Instant last_sign_of_life{};
+    std::optional<Instant> holds_up_drain_since;
     std::optional<RoomRequest> waiting;    // for a device to answer the keeper's claims, or for other writers
     uint64_t turn = 0;                     // of its latest set, among all
     bool asks_again = false;               // and so keeps its turn
@@ -57,10 +59,13 @@ class Sessions {
   void try_to_reserve(UserSession& session);
   // True if it got no room only because other sets have it for now.
   bool reserve(UserSession& session, const RoomRequest& wanted);
+  HeirloomsRoom inherit(UserSession& session, const KeeperRequest& request, const WantedForHeirloom& wanted);
+  bool lender_answers_for(const UserSession& session) const;
   // How many bytes it may reserve, and still leave the room for which earlier sets wait.
   uint64_t allowance(const UserSession& session, NamespaceId space) const;
   bool has_running_writer(Duration within) const;
   bool abandon_paused_writers();
+  void abandon_writers_that_hold_up_drains();
   bool reply(UserSession& session, ByteView bytes);
   Bytes stats(NamespaceId space) const;
 

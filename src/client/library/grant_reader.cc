@@ -31,6 +31,7 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     devices.all_read = survey.has_read(router.serving(), since);
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
     devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
+    if (quota && quota->left > 0) devices.quota_left = quota->left;
     if (router.answering().any() && survey.has_read(router.answering(), since)) {
       const std::optional<worker::Survey::Quota> shown = survey.quota(router.answering(), since);
       devices.host_is_drained = shown && shown->blocks == 0;

@@ -1,97 +1,123 @@
 #include "client/cache/sharing/bequest.h"
 
-#include <spdlog/spdlog.h>
+#include <ranges>
 
 namespace tenure::cache {
 namespace {
 
-constexpr uint64_t kBatchBytes = 64 << 20;
 constexpr Duration kTryAgainAfter = 1s;
 // Tries count only while some device answers, so an outage of the pool costs none.
 constexpr int kMostTries = 30;
-constexpr int kMostFirstTries = 5;
-constexpr int kMostStrikes = 2;  // batches in a row for which an heir has no room
+constexpr int kMostTriesUnheard = 5;
+constexpr Duration kLongestStep = 250ms;
+
+std::vector<Will::Value> list_values(const Index& index, bool shared) {
+  std::vector<Will::Value> values;
+  index.for_each_entry([&](EntryId id, uint64_t word) {
+    const IndexEntry& entry = index.entry(id);
+    if (!state::is_visible(word) || is_shared(entry.space) != shared) return;
+    values.push_back({{id, word},
+                      {entry.hash[0], entry.hash[1]},
+                      entry.space,
+                      entry.size,
+                      index.last_use(id),
+                      entry.piece.load().block()});
+  });
+  return values;
+}
+
+Will::Condition examine(const Lines& lines, const Index& index, const Will::Value& value) {
+  const std::optional<Location> location =
+      index.is_withdrawn(value.ref) ? std::nullopt : index.locate(value.ref);
+  if (!location) return Will::Condition::kGone;
+  return is_within_reach(lines, *location) ? Will::Condition::kReadable : Will::Condition::kOutOfReach;
+}
 
 }  // namespace
 
-// Only the devices know who is a member, so every head is tried.
-Bequest::Bequest(Lines& lines, const Index& index) : lines_(lines), index_(index) {
-  std::vector<std::pair<Instant, EntryRef>> by_use;
-  index.for_each_entry([&](EntryId id, uint64_t word) {
-    if (state::is_visible(word) && is_shared(index.entry(id).space))
-      by_use.emplace_back(index.last_use(id), EntryRef(id, word));
+bool is_within_reach(const Lines& lines, const Location& value) {
+  return std::ranges::all_of(value.runs, [&lines, prompt = lines.prompt()](const PermitRun& run) {
+    const auto place = lines.place_of(run);
+    return place && prompt[place->first];
   });
-  std::ranges::sort(by_use, std::greater());
-  for (const auto& [used, entry] : by_use) values_.push_back(entry);
-  total_ = values_.size();
+}
+
+// Only the devices know who is a member, so every head is tried.
+Bequest::Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> news)
+    : lines_(lines),
+      index_(index),
+      news_(std::move(news)),
+      began_(lines.loop().now()),
+      will_(list_values(index, true), std::bind_front(examine, std::cref(lines), std::cref(index))) {
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
-    if (head != lines.head()) heirs_[head];
+    if (head != lines.head()) heirs_[head].ticket = lines.loop().random() | 1;
   }
 }
 
-bool Bequest::step() {
-  const DeviceSet prompt = lines_.prompt();
+void Bequest::step() {
   const Instant now = lines_.loop().now();
-  for (auto& [head, heir] : heirs_) {
-    if (prompt.none() || now < heir.next_try || (heir.ticket == 0 && values_.empty())) continue;
-    if (heir.strikes >= kMostStrikes || ++heir.tries > (heir.has_answered ? kMostTries : kMostFirstTries)) {
-      values_.insert(values_.begin(), heir.batch.begin(), heir.batch.end());
-      heir = {.strikes = kMostStrikes};
+  const Duration passed = now - std::exchange(stepped_at_, now);
+  if (!next_round_ || lines_.prompt().none()) return;
+  clock_ += std::min(passed, kLongestStep);
+  const bool deals = clock_ >= *next_round_;
+  for (auto next = heirs_.begin(); next != heirs_.end();) {
+    auto& [head, heir] = *next;
+    if (heir.ticket == 0 && deals) {
+      heir.batch = will_.deal(head);
+      if (!heir.batch.empty()) heir.ticket = lines_.loop().random() | 1;
+    }
+    if (heir.ticket == 0 || now < heir.next_try || offer(head, heir)) {
+      ++next;
       continue;
     }
-    if (heir.ticket == 0) make_offer(heir);
-    heir.next_try = now + kTryAgainAfter;
-    lines_.send(*members(prompt).begin(), Op::kLetter,
-                write_letter({.ticket = heir.ticket, .to = {head, kKeepersBox}}, heir.offer));
+    if (heir.listens) will_.give_up_on(head);
+    next = heirs_.erase(next);
   }
-  std::erase_if(heirs_, [](const auto& heir) { return heir.second.strikes >= kMostStrikes; });
-  const auto has_batch = [](const auto& heir) { return !heir.second.batch.empty(); };
-  if (!heirs_.empty() && (!values_.empty() || std::ranges::any_of(heirs_, has_batch))) return true;
-  if (const size_t total = std::exchange(total_, 0))
-    spdlog::info("other hosts took {} of {} shared values", taken_, total);
-  return false;
+  const auto has_batch = [](const Candidate& heir) { return !heir.batch.empty(); };
+  if (deals && std::ranges::none_of(heirs_ | std::views::values, has_batch)) end_round();
 }
 
-void Bequest::make_offer(Candidate& heir) {
-  heir.ticket = lines_.loop().random() | 1;
-  heir.offer = copy_of(bytes_of(Ask{Errand::kInherit}));
-  for (uint64_t bytes = 0;
-       heir.has_answered && !values_.empty() && bytes < kBatchBytes && heir.batch.size() < kMostAsked;
-       values_.pop_front()) {
-    const EntryRef ref = values_.front();
-    const IndexEntry& entry = index_.entry(ref.id());
-    const Heirloom value{{entry.hash[0], entry.hash[1]},
-                         entry.space,
-                         entry.size,
-                         std::max<Duration>(lines_.loop().now() - index_.last_use(ref.id()), 0s)};
-    if (const uint64_t word = entry.state; !ref.is_current(word) || !state::is_visible(word)) continue;
-    append(heir.offer, bytes_of(value));
-    bytes += value.size;
-    heir.batch.push_back(ref);
+bool Bequest::offer(Head head, Candidate& heir) {
+  if (heir.tries >= (heir.listens ? kMostTries : kMostTriesUnheard)) return false;
+  const Instant now = Instant::clock::now();
+  Bytes note = copy_of(bytes_of(OfferTerms(now - began_, will_.lets_heirs_evict())));
+  for (const Will::Value& value : heir.batch) {
+    const Duration idle = std::max<Duration>(now - value.used, 0s);
+    append(note, bytes_of(Heirloom{value.hash, value.space, value.size, idle}));
   }
+  // The heir may not listen at every device.
+  const DeviceSet prompt = lines_.prompt();
+  const size_t device = *std::next(members(prompt).begin(), heir.tries++ % static_cast<int>(prompt.count()));
+  heir.next_try = now + kTryAgainAfter;
+  lines_.send(device, Op::kLetter, write_letter({.ticket = heir.ticket, .to = {head, kKeepersBox}}, note),
+              this, [this, head](const ReplyView& reply) {
+                if (reply.status == Status::kOk && heirs_.contains(head)) heirs_[head].listens = true;
+              });
+  return true;
+}
+
+void Bequest::end_round() {
+  const bool more_heirs = !std::ranges::all_of(heirs_ | std::views::values, &Candidate::has_answered);
+  const Will::Verdict verdict = will_.end_round(clock_, more_heirs);
+  next_round_ = verdict.pause ? std::optional(clock_ + *verdict.pause) : std::nullopt;
+  std::vector<EntryRef> dropped;
+  if (verdict.makes_way) {
+    // The private ones will be lost in any case.
+    for (const Will::Value& value : list_values(index_, false)) dropped.push_back(value.ref);
+    if (dropped.empty()) dropped = will_.make_way();
+  }
+  const MutexLock lock(news_->mutex);
+  news_->to_evict.insert(news_->to_evict.end(), dropped.begin(), dropped.end());
+  if (!verdict.pause) news_->outcome = will_.tally();
 }
 
 void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
   const auto found = heirs_.find(receipt.from.head);
-  if (found == heirs_.end() || found->second.ticket != receipt.ticket) return;
-  Candidate& heir = found->second;
-  const std::vector<Decline> declined = read_all<Decline>(declines);
-  bool took = false;
-  for (size_t place = 0; place < heir.batch.size(); ++place) {
-    if (std::ranges::count(declined, place, &Decline::place) > 0) {
-      values_.push_back(heir.batch[place]);  // last, since it may fit nowhere
-      continue;
-    }
-    ++taken_;
-    index_.withdraw(heir.batch[place]);  // so its blocks go back, and the operator sees progress
-    took = true;
-  }
-  if (took || std::ranges::all_of(declined, &Decline::for_room)) {
-    heir = {.strikes = took ? 0 : heir.strikes + (declined.empty() ? 0 : 1)};
-  }
-  heir.has_answered = true;
-  heir.batch.clear();
-  heir.ticket = 0;
+  if (found == heirs_.end() || found->second.ticket != receipt.ticket || !next_round_) return;
+  if (!found->second.has_answered) next_round_ = clock_;
+  found->second = {.listens = true, .has_answered = true};
+  // So its blocks go back, and the operator sees progress.
+  for (const EntryRef taken : will_.settle(found->first, read_all<Decline>(declines))) index_.withdraw(taken);
   step();
 }
 

@@ -1,11 +1,11 @@
 // Takes over the values that a drained host offers. On a thread of its own, it gets and sets them as a user
-// would, but under the hashes that they have, so that none outlives a clear.
+// would, but under the hashes and ages that they have, so that none outlives a clear or evicts a newer one.
 #pragma once
 
 #include <thread>
 
 #include "client/cache/index.h"
-#include "client/cache/sharing/answers.h"
+#include "client/cache/sharing/notes.h"
 #include "client/cache/sharing/switchboard.h"
 
 namespace tenure::cache {
@@ -18,26 +18,28 @@ class Heir {
   }
 
   // An offer that makes no sense, or that it has no thread for, goes unanswered.
-  void offer(const Delivery& letter, ByteView heirlooms);
+  void offer(size_t device, const Delivery& letter, ByteView note);
+  // For a host that is drained itself.
+  static void decline(Lines& lines, size_t device, const Delivery& letter, ByteView note);
 
  private:
   struct Offer {
+    size_t device = 0;
     Delivery letter;
     std::vector<Heirloom> values;
-    Instant came_at = Instant::clock::now();
+    Instant written_at;  // by this host's clock
+    bool may_evict = false;
   };
+  class Intake;
 
+  Instant time_of_writing(Head holder, OfferTerms terms, bool is_first);
   void run(const std::stop_token& stop);
-  // Returns the values that the host still lacks.
-  std::vector<Decline> take(Lines& lines, const Offer& offer, const Interrupted& interrupted);
-  enum class Stored : uint8_t { kWhole, kNoRoom, kFailed };
-  Stored store(KeeperLink& keeper, const Heirloom& value, const Sought& got, Instant offered_at,
-               const Interrupted& interrupted);
 
   const std::filesystem::path agent_socket_;
   Worker& worker_;
   const Index& index_;
   Switchboard board_;
+  std::map<Head, Instant> bequests_began_;  // for the thread that calls offer()
 
   std::mutex mutex_;
   std::condition_variable_any offered_;

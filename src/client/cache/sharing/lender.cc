@@ -5,7 +5,6 @@
 #include <sys/eventfd.h>
 
 #include "client/cache/sharing/answer_writer.h"
-#include "client/cache/sharing/bequest.h"
 #include "client/cache/sharing/heir.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
@@ -17,8 +16,6 @@ constexpr Duration kRest = 50ms;
 constexpr Duration kRestBetweenBatches = 10ms;
 // A connection that only listens would never find out that the device's machine has gone.
 constexpr Duration kProbeEvery = 2s;
-// An erasure may have passed an heir before the last value reached it.
-constexpr Duration kBequestLingers = 2s;
 
 class Desk : private Lines::Reader {
  public:
@@ -34,7 +31,7 @@ class Desk : private Lines::Reader {
   Desk(const Desk&) = delete;
   ~Desk() override { loans_.on_want(nullptr); }
 
-  void serve(const std::stop_token& stop, std::atomic<bool>& bequeathing,
+  void serve(const std::stop_token& stop, const std::function<std::shared_ptr<BequestNews>()>& wanted_bequest,
              const std::function<void(Standing)>& note_standing) {
     const std::stop_callback wake(stop, [this] { ring(); });
     net::Loop& loop = lines_.loop();
@@ -48,15 +45,8 @@ class Desk : private Lines::Reader {
         probed = loop.now();
         for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
       }
-      if (bequeathing) bequeathed_at_ = loop.now();
-      index_.header().bequeaths = loop.now() < bequeathed_at_ + kBequestLingers ? 1 : 0;
-      // What it is still inheriting must be passed on too.
-      if (bequeathing && index_.header().inherits == 0 &&
-          !(bequest_ ? *bequest_ : bequest_.emplace(lines_, index_)).step()) {
-        bequeathing = false;
-      }
-      if (!bequeathing) bequest_.reset();
-      const Duration rest = hints_.step() ? kRestBetweenBatches : kRest;
+      bequeath(wanted_bequest());
+      const Duration rest = hints_.step() || bequest_ ? kRestBetweenBatches : kRest;
       for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) loop.turn(end);
     }
   }
@@ -79,6 +69,17 @@ class Desk : private Lines::Reader {
 
   void ring() const { eventfd_write(bell_.get(), 1); }
 
+  void bequeath(const std::shared_ptr<BequestNews>& news) {
+    const Instant now = lines_.loop().now();
+    is_leaving_ = news != nullptr;
+    if (is_leaving_ || bequest_) bequeathed_at_ = now;
+    index_.header().bequeaths = now < bequeathed_at_ + kBequestLingers ? 1 : 0;
+    if (bequest_ && bequest_->news() != news) bequest_.reset();
+    // The hints of what it is still inheriting must not replace those of its own heirs.
+    if (is_leaving_ && !bequest_ && index_.header().inherits == 0) bequest_.emplace(lines_, index_, news);
+    if (bequest_) bequest_->step();
+  }
+
   void warn_of_refusals() {
     const DeviceSet known = std::exchange(refusing_, lines_.refusing());
     for (const size_t device : members(refusing_ & ~known))
@@ -92,7 +93,7 @@ class Desk : private Lines::Reader {
     if (delivery.part != Delivery::Part::kNote || bytes.size() < sizeof(Ask)) return;
     const Errand errand = read_as<Ask>(bytes).errand;
     if (errand == Errand::kInherit) {
-      if (index_.header().bequeaths == 0) heir_.offer(delivery, bytes.subspan(sizeof(Ask)));
+      is_leaving_ ? Heir::decline(lines_, device, delivery, bytes) : heir_.offer(device, delivery, bytes);
     } else if (errand == Errand::kReceipt && bequest_) {
       bequest_->take_receipt(delivery, bytes.subspan(sizeof(Ask)));
     } else if (delivery.from.box != kKeepersBox) {
@@ -141,6 +142,7 @@ class Desk : private Lines::Reader {
   HintUpkeep hints_;
   Heir heir_;
   std::optional<Bequest> bequest_;
+  bool is_leaving_ = false;
   Instant bequeathed_at_ = Instant::min();
   const Fd bell_ = make_eventfd();
   const std::unique_ptr<net::Loop::Watch> watch_ =
@@ -157,6 +159,11 @@ void Lender::start() {
   } catch (const std::system_error&) {
     // The next set tries again.
   }
+}
+
+void Lender::bequeath(std::shared_ptr<BequestNews> news) {
+  const MutexLock lock(mutex_);
+  bequest_ = std::move(news);
 }
 
 bool Lender::answers_for(const Location& value) const {
@@ -186,14 +193,17 @@ void Lender::run(const std::stop_token& stop) {
     const MutexLock lock(mutex_);
     standing_ = std::move(standing);
   };
+  const auto wanted_bequest = [this] {
+    const MutexLock lock(mutex_);
+    return bequest_;
+  };
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
       (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_))
-          .serve(stop, bequeathing_, note_standing);
+          .serve(stop, wanted_bequest, note_standing);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());
-      bequeathing_ = false;
       std::this_thread::sleep_for(kPatience);
     }
   }

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "client/cache/sharing/lines.h"
+#include "client/cache/sharing/bequest.h"
 #include "client/cache/sharing/loans.h"
 
 namespace tenure::cache {
@@ -25,10 +25,9 @@ class Lender {
   // REQUIRES: no more room will be reserved, since its letters may outlive it.
   void stop() { thread_ = {}; }
 
-  // Offers every shared value to the other members.
-  void bequeath() { bequeathing_ = thread_.joinable(); }
-  void end_bequest() { bequeathing_ = false; }
-  bool is_bequeathing() const { return bequeathing_; }
+  // Offers every shared value to the other members, until it is called with none.
+  // REQUIRES: no shared value is being written, or will be until then.
+  void bequeath(std::shared_ptr<BequestNews> news);
 
  private:
   void run(const std::stop_token& stop);
@@ -39,7 +38,7 @@ class Lender {
   Loans& loans_;
   mutable Mutex mutex_;
   Standing standing_ ABSL_GUARDED_BY(mutex_);  // with none enrolled while it listens nowhere
-  std::atomic<bool> bequeathing_ = false;
+  std::shared_ptr<BequestNews> bequest_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

@@ -6,14 +6,19 @@
 
 namespace tenure::cache {
 
-inline constexpr size_t kMostAsked = 256;  // keys in one letter
+inline constexpr size_t kMostAsked = 256;          // keys in one letter
+inline constexpr uint64_t kOfferBytes = 64 << 20;  // an offer ends with the value that reaches this
+
+// For so long after its bequest a keeper says that an erased value may be left. So an erasure that takes less
+// cannot have passed the heir before the value came, and the holder after it had gone.
+inline constexpr Duration kBequestLingers = 2s;
 
 enum class Errand : uint64_t {
   kFind = 1,
   kTouch,
   kGet,
   kErase,
-  kInherit,     // Heirlooms follow
+  kInherit,     // see OfferTerms
   kReceipt,     // its answer. Declines follow
   kCheckHints,  // they named the receiver, which lacked these keys. It gets no answer
 };
@@ -33,6 +38,22 @@ struct AskedKey {
   bool takes(uint64_t size) const { return size >= least && size <= most; }
 };
 
+// In place of an Ask. Heirlooms follow. A keeper of 0.5.0 sends no time, and lets its heirs evict.
+class OfferTerms {
+ public:
+  OfferTerms() = default;
+  OfferTerms(Duration elapsed, bool may_evict)
+      : bits_(static_cast<uint64_t>(elapsed.count()) << 1 | (may_evict ? 0 : 1)) {}
+
+  Duration elapsed() const { return Duration(bits_ >> 1); }  // since the bequest began
+  bool may_evict() const { return (bits_ & 1) == 0; }        // older values
+
+ private:
+  [[maybe_unused]] Errand errand_ = Errand::kInherit;
+  uint64_t bits_ = 0;
+};
+static_assert(sizeof(OfferTerms) == sizeof(Ask));
+
 struct Heirloom {
   KeyHash hash{};
   NamespaceId space{};
@@ -42,8 +63,14 @@ struct Heirloom {
 
 // An heirloom that was not taken.
 struct Decline {
-  uint16_t place = 0;     // in the offer
-  uint16_t for_room = 0;  // or else something failed, and it is worth another try
+  enum Cause : uint16_t {
+    kFailed,  // so it is worth another try
+    kNoRoom,
+    kPoolIsFull,  // so the holder's own blocks may be the room
+  };
+
+  uint16_t place = 0;  // in the offer
+  Cause cause{};
 };
 
 enum class Finding : uint32_t {

@@ -12,6 +12,7 @@
 namespace tenure::cache {
 namespace {
 
+constexpr int kMostErasureRounds = 3;
 constexpr int kPatienceInTimeout = 10;
 
 template <typename Item>
@@ -248,16 +249,27 @@ std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys k
 std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys) {
   std::vector<std::optional<bool>> outcomes(keys.size());
   in_batches(host, keys, Hinted::kAll, [&](Batch& batch) {
-    std::vector<bool> was_here(batch.count);
-    bool in_transit = false;
-    const bool has_index = host.erase_in(options_, [&](const Index& index) {
-      in_transit = index.header().inherits != 0;
-      for (size_t at = 0; at < batch.count; ++at) was_here[at] = index.erase({batch.hashes[at], id_});
-      in_transit |= index.header().bequeaths != 0;
-    });
-    const std::vector<Canvassed> found = canvass(batch.lines, batch.board, Errand::kErase, batch.hashes);
-    for (size_t at = 0; at < batch.count && has_index && !in_transit; ++at) {
-      if (found[at].all_answered) outcomes[batch.first + at] = was_here[at] || !found[at].holders.empty();
+    std::vector<bool> existed(batch.count);
+    // While a slow round goes from host to host, a drain may take the value the other way.
+    for (int rounds = 0; rounds < kMostErasureRounds; ++rounds) {
+      const Instant began = Instant::clock::now();
+      bool in_transit = false;
+      const auto erase_here = [&](const Index& index) {
+        in_transit |= index.header().inherits != 0;
+        for (size_t at = 0; at < batch.count; ++at)
+          existed[at] = index.erase({batch.hashes[at], id_}) || existed[at];
+        in_transit |= index.header().bequeaths != 0;
+      };
+      const bool has_index = host.erase_in(options_, erase_here);
+      const std::vector<Canvassed> found = canvass(batch.lines, batch.board, Errand::kErase, batch.hashes);
+      // Here again, since a drained host's keeper may be stopped before it is asked.
+      if (!has_index || !host.erase_in(options_, erase_here) || in_transit) return;
+      const bool was_quick = Instant::clock::now() < began + kBequestLingers;
+      for (size_t at = 0; at < batch.count; ++at) {
+        existed[at] = existed[at] || !found[at].holders.empty();
+        if (was_quick && found[at].all_answered) outcomes[batch.first + at] = existed[at];
+      }
+      if (was_quick || std::ranges::none_of(found, &Canvassed::all_answered)) return;
     }
   });
   return outcomes;

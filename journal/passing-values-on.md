@@ -1,0 +1,37 @@
+# How a drained host passes its values on
+
+**It offers them in rounds. Heirs use free room first, and evict only older values, once a round has found none.**
+
+## The problem
+
+With no fault, and room for everything, a drain lost up to all of a host's values and logged that all were taken. A tester found seven ways. The common cause was that an inherited value was an ordinary set:
+it always found room, at anybody's cost. The tests had used heirs with room to spare.
+
+## The options
+
+Only the chosen ones were built. The others failed on paper.
+
+| Question | Option | Outcome |
+|---|---|---|
+| When may an heir evict? | Whenever the victim is older | An heir that is drained too, or merely full, loses its values while a third host is empty |
+| | **Only once no heir has free room** | A bit in the offer. Such a drain waits 5 s for members that have yet to answer |
+| When is an heir full? | After two declined batches, as before | It may have room in another namespace, or for smaller values |
+| | When it has declined each value | Every byte is fetched by every full heir, twice |
+| | **A decline holds for all values of that namespace that are no smaller and no newer** | A few batches are fetched in vain |
+| What of sets under way? | List again until nothing is left | An heir may take the old value of a key, and then vouch for the new one |
+| | **Wait for the writers, and list once** | 5 s for a paused one |
+| How old is a value? | Its idle time before the offer's arrival | A slow letter's values seem newer, and evict those of the last batch |
+| | **All offers are dated from the quickest** | The offer carries the time since the first |
+| What of a full pool? | Let heirs evict at full speed | They lose 64 MiB a batch, while the holder's blocks come free |
+| | **Evict or drop a 64th, doubling at each standstill, and offer block by block** | 2,016 of 2,048 values stayed, where none had |
+
+`Will` has these rules and no I/O, so a seeded test drives it against real stores.
+
+## What failed
+
+- The seeded test found that a decline does not hold for good: a later eviction can free more than it needs. Declines are now forgotten after each round in which an heir evicted.
+- The heir's get counts as a use on the holder. So ages are noted once, with the list.
+
+## Limits
+
+A keeper of 0.5.0 ignores the new bit, and evicts as it did. An heir that answers nothing for 30 s is given up, and so are values that stay out of reach for that long.

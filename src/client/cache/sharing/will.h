@@ -1,0 +1,101 @@
+// Decides which of a drained host's values is offered to which heir, and when one is given up. It does no
+// I/O.
+//
+// It works in rounds. In each, every heir is offered what is left, the most recently used first, and one
+// batch at a time, so the quick ones take more. Heirs may evict only once a round has found no free room.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "client/cache/sharing/notes.h"
+
+namespace tenure::cache {
+
+class Will {
+ public:
+  struct Value {
+    EntryRef ref;
+    KeyHash hash{};
+    NamespaceId space{};
+    uint64_t size = 0;
+    Instant used;
+    BlockId block{};  // of its first piece
+  };
+  enum class Condition : uint8_t { kReadable, kOutOfReach, kGone };
+  using Examine = std::function<Condition(const Value&)>;
+  struct Tally {
+    uint64_t passed_on = 0;
+    uint64_t without_room = 0;
+    uint64_t out_of_reach = 0;  // the value was, or an heir that may have had room
+  };
+
+  Will(std::span<const Value> values, Examine examine);
+
+  // Empty if this round has no more for that heir. REQUIRES: it has no batch.
+  std::vector<Value> deal(Head head);
+  bool lets_heirs_evict() const { return evicts_; }
+  // Ends the heir's batch. Returns what it has taken.
+  std::vector<EntryRef> settle(Head head, std::span<const Decline> declines);
+  void give_up_on(Head head);
+
+  struct Verdict {
+    std::optional<Duration> pause;  // before the next round, if there is one
+    bool makes_way = false;         // the heirs need the very blocks that this host holds
+  };
+  // `now` should stand still in an outage. While `more_heirs` may turn up, nothing is evicted or given up.
+  // REQUIRES: no heir has a batch, or can be dealt one.
+  Verdict end_round(Duration now, bool more_heirs);
+  // Gives up the values of the coldest blocks.
+  std::vector<EntryRef> make_way();
+  const Tally& tally() const { return tally_; }
+
+ private:
+  enum class Fate : uint8_t { kWaits, kOffered, kSettled };
+  struct Item {
+    Value value;
+    Fate fate = Fate::kWaits;
+    bool has_failed = false;
+  };
+  // It also holds for all values of that namespace that are no smaller and no newer.
+  struct Refusal {
+    bool covers(const Value& value) const;
+
+    NamespaceId space{};
+    uint64_t size = 0;
+    Instant used;
+    bool lasts = false;  // beyond this round
+  };
+  struct Taker {
+    std::vector<size_t> batch;
+    std::vector<Refusal> refusals;
+    size_t next = 0;     // these two are of this round
+    uint64_t taken = 0;  // bytes
+  };
+  struct Round {
+    bool took = false;
+    bool learned = false;  // of a refusal that lasts
+    bool failed = false;
+    bool found_pool_full = false;
+  };
+
+  Verdict judge(const Round& round, Duration now, bool more_heirs);
+  void let_heirs_evict(bool evicts);
+  void order_by_blocks();
+  bool give_up(const Item& item);  // false if it is gone anyway
+
+  const Examine examine_;
+  std::vector<Item> items_;
+  std::map<Head, Taker> takers_;
+  Round round_;
+  Tally tally_;
+  bool evicts_ = false;
+  bool has_lost_an_heir_ = false;
+  bool is_pool_full_ = false;  // or was
+  uint64_t way_ = 0;           // the bytes by which room is made in a full pool
+  Duration took_at_{};
+  std::optional<Duration> failing_since_;
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,170 @@
+// Bequests to real stores, with a seed choosing who acts next, and what fails.
+#include "client/cache/sharing/will.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "client/cache/testing.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr uint64_t kUnit = 128 << 10;  // so that no gap is too short to use
+constexpr std::array kSpaces = {shared_id(1 << 24), shared_id(2 << 24)};
+
+struct TestHeir : TestCache {
+  bool has(const Will::Value& value) const { return index->find({value.hash}, 1s).has_value(); }
+
+  std::optional<Denial> take(const Will::Value& value, bool may_evict) {
+    Home home;
+    const HeirloomsRoom room = store->reserve_heirloom({value.hash, value.space}, value.size,
+                                                       may_evict ? value.used : Instant::min(), home);
+    if (!room.reserved) return room.denial;
+    index->finish(room.reserved, value.used);
+    store->settle(room.reserved);
+    return std::nullopt;
+  }
+
+  std::vector<Will::Value> own;
+  std::vector<Will::Value> batch;
+  size_t done = 0;
+  std::vector<Decline> declines;
+};
+
+class Drain {
+ public:
+  explicit Drain(unsigned seed) : random(seed) {}
+
+  Will::Value new_value(uint64_t most_units) {
+    const uint64_t number = ++numbers_;
+    return {{static_cast<EntryId>(number), 0},
+            {number, number},
+            kSpaces.at(random() % kSpaces.size()),
+            (1 + random() % most_units) * kUnit,
+            began_ - Duration(random() % 1'000'000'000)};
+  }
+
+  // Returns the time that it took.
+  Duration run(Will& will) {
+    for (Duration now{};;) {
+      std::vector<size_t> busy;
+      for (size_t at = 0; at < heirs.size(); ++at) {
+        if (heirs[at].batch.empty()) heirs[at].batch = will.deal(static_cast<Head>(at));
+        if (!heirs[at].batch.empty()) busy.push_back(at);
+      }
+      if (!busy.empty()) {
+        step(will, busy[random() % busy.size()]);
+        continue;
+      }
+      const Will::Verdict verdict = will.end_round(now, false);
+      if (!verdict.pause) return now;
+      if (verdict.makes_way) will.make_way();
+      now += *verdict.pause;
+    }
+  }
+
+  std::mt19937_64 random;
+  std::deque<TestHeir> heirs;
+  std::set<EntryRef> passed_on;
+
+ private:
+  void step(Will& will, size_t at) {
+    TestHeir& heir = heirs[at];
+    const auto place = static_cast<uint16_t>(heir.done++);
+    if (random() % 16 == 0) {
+      heir.declines.push_back({place, Decline::kFailed});
+    } else if (const std::optional<Denial> denial = heir.take(heir.batch[place], will.lets_heirs_evict())) {
+      heir.declines.push_back({place, denial == Denial::kRefused ? Decline::kPoolIsFull : Decline::kNoRoom});
+    }
+    if (heir.done < heir.batch.size()) return;
+    for (const EntryRef taken : will.settle(static_cast<Head>(at), std::exchange(heir.declines, {})))
+      EXPECT_TRUE(passed_on.insert(taken).second);
+    heir.batch.clear();
+    heir.done = 0;
+  }
+
+  const Instant began_ = Instant::clock::now();
+  uint64_t numbers_ = 0;
+};
+
+Will::Condition is_readable(const Will::Value& /*value*/) { return Will::Condition::kReadable; }
+
+TEST(Will, GivesUpOnlyWhatNoHeirHasRoomOrOlderValuesFor) {
+  for (unsigned seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Drain drain(seed);
+    for (unsigned count = 1 + seed % 2; count > 0; --count) {
+      TestHeir& heir = drain.heirs.emplace_back();
+      heir.supply.share = 1000;
+      heir.supply.most_granted = drain.random() % 24;
+      heir.supply.denial = Denial::kAtQuota;
+      heir.store->set_capacities({{kSpaces[0], (1 + drain.random() % 12) * kBlockBytes}});
+      for (uint64_t tries = drain.random() % 80; tries > 0; --tries) {
+        if (const Will::Value value = drain.new_value(8); !heir.take(value, false)) heir.own.push_back(value);
+      }
+    }
+    const bool one_has_room = seed % 3 == 0;
+    if (one_has_room) drain.heirs.emplace_back().supply.share = 1000;
+    std::vector<Will::Value> values(1 + drain.random() % 400);
+    for (Will::Value& value : values) value = drain.new_value(drain.random() % 20 == 0 ? 64 : 8);
+
+    Will will(values, is_readable);
+    drain.run(will);
+    EXPECT_EQ(will.tally().passed_on, drain.passed_on.size());
+    EXPECT_EQ(will.tally().without_room, values.size() - drain.passed_on.size());
+    Instant newest = Instant::min();
+    for (const Will::Value& value : values) {
+      if (drain.passed_on.contains(value.ref)) newest = std::max(newest, value.used);
+    }
+    for (TestHeir& heir : drain.heirs) {
+      EXPECT_FALSE(one_has_room && heir.index->header().evictions > 0);
+      for (const Will::Value& value : heir.own) EXPECT_TRUE(heir.has(value) || value.used < newest);
+      for (const Will::Value& value : values)
+        EXPECT_TRUE(drain.passed_on.contains(value.ref) || heir.take(value, true));
+    }
+  }
+}
+
+TEST(Will, PassesOverValuesThatStayOutOfReach) {
+  Drain drain(1);
+  drain.heirs.emplace_back().supply.share = 1000;
+  std::vector<Will::Value> values(2000);
+  for (Will::Value& value : values) value = drain.new_value(1);
+  std::ranges::sort(values, std::greater(), &Will::Value::used);
+  Will will(values, [&](const Will::Value& value) {
+    return value.used > values[1500].used ? Will::Condition::kOutOfReach : Will::Condition::kReadable;
+  });
+  EXPECT_GE(drain.run(will), 30s);
+  EXPECT_EQ(will.tally().passed_on, 500);
+  EXPECT_EQ(will.tally().out_of_reach, 1500);
+}
+
+TEST(Will, EndsThoughOthersTakeEveryBlockThatItFrees) {
+  Drain drain(1);
+  drain.heirs.emplace_back().supply.most_granted = 0;
+  std::vector<Will::Value> values(2000);
+  for (Will::Value& value : values) value = drain.new_value(8);
+  Will will(values, is_readable);
+  drain.run(will);
+  EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size());
+}
+
+TEST(Store, EvictsNothingForAnHeirloomThatOlderValuesCannotMakeRoomFor) {
+  Drain drain(1);
+  TestHeir heir;
+  heir.supply.share = 2;
+  std::vector<Will::Value> values(3);
+  for (Will::Value& value : values) value = drain.new_value(1);
+  std::ranges::sort(values, {}, &Will::Value::used);
+  values[0].size = values[2].size = kBlockBytes;
+  values[1].size = kBlockBytes + 1;
+  ASSERT_FALSE(heir.take(values[0], false) || heir.take(values[2], false));
+  EXPECT_TRUE(heir.take(values[1], true) && heir.has(values[0]));
+  --values[1].size;
+  EXPECT_TRUE(heir.take(values[1], false) && !heir.take(values[1], true) && heir.has(values[2]));
+}
+
+}  // namespace
+}  // namespace tenure::cache

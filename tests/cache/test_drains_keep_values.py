@@ -1,0 +1,157 @@
+"""A drain loses no value that has room elsewhere, whatever goes on beside it."""
+
+import contextlib
+import subprocess
+
+import pytest
+
+import tenure
+from faults import paused
+from harness import BLOCK, TENURE, native_env, wait_until, watch
+from keepers import keeper_paused
+from sharing import WAITS_FOR_HOLDERS, spawn_member, start_members, start_sharing
+from values import KIB, MIB, spawn_user, value_of
+from wiretap import Wiretap
+
+SIZE = 64 * KIB
+
+
+def fill(cache, name, count, size=SIZE):
+    values = {f"{name}-{number}": value_of(f"{name}-{number}", size) for number in range(count)}
+    assert all(cache.set_many(values))
+    return values
+
+
+def missing(cache, values):
+    return [key for key, got in zip(values, cache.get_many(values), strict=True) if got != values[key]]
+
+
+@pytest.fixture
+def member(open_cache):
+    return lambda cluster, head, **options: open_cache(
+        cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, **options
+    )
+
+
+@pytest.mark.parametrize("its_own_are", ["older", "newer"])
+def test_a_full_heir_evicts_nothing_while_another_has_room(configure, member, its_own_are):
+    cluster = start_members(configure)
+    leaver, full, roomy = member(cluster, 0), member(cluster, 1, capacity=BLOCK), member(cluster, 2)
+    fills = [(full, "own", 256), (leaver, "left", 1024)]
+    values = fill(roomy, "first", 1)
+    for cache, name, count in fills if its_own_are == "older" else fills[::-1]:
+        values |= fill(cache, name, count, 8 * KIB)
+    cluster.tenure("host", "drain", 0)
+    assert not missing(roomy, values)
+
+
+def test_an_heir_keeps_the_cold_copies_that_it_has_vouched_for(configure, member):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = member(cluster, 0), member(cluster, 1, capacity=4 * MIB)
+    fill(heir, "key", 10)
+    older = fill(heir, "older", 54)
+    values = fill(leaver, "key", 20)
+    with keeper_paused(leaver):  # so that their ages differ by more than any letter takes
+        cluster.tenure("host", "drain", 0, "--wait", "3s", check=False)
+        assert not missing(leaver, values)
+    cluster.tenure("host", "drain", 0)
+    assert not missing(heir, values) and len(missing(heir, older)) == 10
+
+
+def test_a_set_that_is_under_way_as_its_host_is_drained_is_passed_on(configure, member):
+    cluster = configure(hosts=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir, writer = member(cluster, 0), member(cluster, 1), spawn_member(cluster, 0)
+        values = fill(leaver, "old", 4) | fill(heir, "own", 1)
+        store = tap.trap("worker", "store", head=0, least=20 * KIB)
+        writer.begin(f"result = cache.set('new', value_of('new', {20 * KIB}))")
+        store.wait()
+        cluster.tenure("host", "drain", 0, "--wait", "2s", check=False)
+        store.let_go()
+        assert writer.finish()
+        cluster.tenure("host", "drain", 0)
+        assert not missing(heir, values | {"new": value_of("new", 20 * KIB)})
+
+
+@pytest.mark.parametrize("drained", ["host", "device"])
+def test_a_paused_writer_costs_no_value_in_a_drain(configure, member, drained):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 1)
+    cache, other, writer = member(cluster, 0), member(cluster, 1), spawn_user(cluster)
+    values = fill(cache, "key", 8)  # the writer's value begins in their block
+    writer.execute(f"cache = tenure.cache.Cache({str(cluster.dir)!r}, 0, timeout=20, shared=True)")
+    with keeper_paused(cache):
+        writer.begin(f"result = cache.set('new', value_of('new', {SIZE}))")
+        watch(lambda: False, 1)
+        writer.pause()
+    cluster.tenure("device", "undrain", 1)
+    cluster.tenure(drained, "drain", 0)
+    writer.resume()
+    values["new"] = value_of("new", SIZE) if writer.finish() else None
+    assert not missing(other, values)
+
+
+@contextlib.contextmanager
+def drained_unawares(cluster, head):
+    """The devices refuse the host's claims, and no manager tells its keeper why."""
+    worker = cluster.connect(head)
+
+    def is_refused():
+        with contextlib.suppress(tenure.Refused):
+            worker.claim(1, timeout=30).release()
+            return False
+        return True
+
+    argv = [TENURE, "host", "drain", str(head), "--dir", cluster.dir]
+    with paused(*cluster.managers), subprocess.Popen(argv, env=native_env()) as drain:
+        try:
+            wait_until(is_refused)
+            yield
+        finally:
+            drain.kill()
+
+
+def test_an_heir_that_has_yet_to_hear_of_its_own_drain_evicts_nothing(configure, member):
+    cluster = configure(hosts=3, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, second, third = (member(cluster, head) for head in range(3))
+        values = fill(second, "own", 8) | fill(third, "first", 1) | fill(leaver, "left", 512, 20 * KIB)
+        stores = [tap.trap("worker", "store", head=head, least=20 * KIB) for head in (1, 2)]
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        for store in stores:
+            store.wait()
+        with drained_unawares(cluster, 1):
+            for store in stores:
+                store.let_go()
+            assert not watch(lambda: second.stats().evictions, 1)
+        for head in (1, 0):
+            cluster.tenure("host", "drain", head)
+        assert not missing(third, values)
+
+
+def test_a_host_whose_only_device_is_drained_too_passes_its_values_on(configure, member):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 1)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    values = fill(leaver, "key", 100)
+    cluster.tenure("device", "undrain", 1)
+    with keeper_paused(leaver):
+        for what in ("device", "host"):
+            cluster.tenure(what, "drain", 0, "--wait", "1s", check=False)
+    for what in ("device", "host"):
+        cluster.tenure(what, "drain", 0)
+    assert not missing(heir, values)
+
+
+@pytest.mark.parametrize("private_blocks", [0, 2])
+def test_a_host_that_has_filled_the_pool_makes_way_for_its_values(
+    configure, member, open_cache, private_blocks
+):
+    cluster = start_members(configure, hosts=2, size="64MiB")
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    fill(open_cache(cluster), "private", private_blocks, BLOCK)
+    values = fill(leaver, "key", 32 - private_blocks, BLOCK)
+    cluster.tenure("host", "drain", 0)
+    assert missing(heir, values) == ([] if private_blocks else ["key-0"])
