@@ -27,6 +27,15 @@ class ServiceTest : public testing::Test, private device::ReplyBuffer {
                 const Identity& caller = kAgent) {
     return call(caller, {id, offset, length, kAgent.head, ServiceCall::kAnswer}, piece);
   }
+  // Sends so much of the longest answer.
+  Status fill(uint64_t id, uint64_t bytes, const Identity& caller = kAgent) {
+    call(kManager, {id, 0, 0, caller.head, ServiceCall::kAsk});
+    const Bytes piece(kServicePieceBytes);
+    Status status = Status::kOk;
+    for (uint64_t sent = 0; sent < bytes && status == Status::kOk; sent += piece.size())
+      status = answer(id, sent, kMostAnswerBytes, piece, caller);
+    return status;
+  }
   ByteView reply() const { return ByteView(frame_).subspan(sizeof(ReplyHeader)); }
 
   DeviceTime now{1000s};
@@ -96,9 +105,8 @@ TEST_F(ServiceTest, TheAgentIsRungAgainUntilItAnswers) {
 }
 
 TEST_F(ServiceTest, AnswersTakeBoundedMemoryAndAbandonedOnesGiveItBack) {
-  ask(1);
   ask(2);
-  EXPECT_EQ(answer(1, 0, kMostAnswerBytes, Bytes(1)), Status::kOk);
+  EXPECT_EQ(fill(1, kMostAnswerBytes), Status::kOk);
   EXPECT_EQ(answer(2, 0, 1, Bytes(1)), Status::kNoMemory);
   now += Questions::kKept + 1s;
   ask(2);
