@@ -40,7 +40,8 @@ class ExtentOperator {
 
   Task<Listing> list();
 
-  [[noreturn]] static void unreachable(size_t device);
+  [[noreturn]] static void unreachable(size_t device, Status why = Status::kBroken);
+  static void require_all(const control::PoolStatus& status);
 
  private:
   struct Found {

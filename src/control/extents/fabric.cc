@@ -72,7 +72,7 @@ uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   Call call(parts_->client);
   const Head head = call.head(host);
   const control::PoolStatus status = parts_->loop.run(call.view->pool.status(checked_timeout(timeout)));
-  if (!status.unreached.empty()) extents::ExtentOperator::unreachable(raw(status.unreached.front().device));
+  extents::ExtentOperator::require_all(status);
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
     const HeadRecord record = device.heads.of(head);

@@ -14,8 +14,12 @@ std::string name_of(offers::Wish wish) {
 
 }  // namespace
 
-void ExtentOperator::unreachable(size_t device) {
-  unavailable(fmt::format("device {}: {}", device, explain(Status::kBroken))).raise();
+void ExtentOperator::unreachable(size_t device, Status why) {
+  unavailable(fmt::format("device {}: {}", device, explain(why))).raise();
+}
+
+void ExtentOperator::require_all(const control::PoolStatus& status) {
+  for (const control::Unreached& first : status.unreached) unreachable(raw(first.device), first.why);
 }
 
 Task<std::vector<ExtentOperator::Found>> ExtentOperator::offers_to(Head head) {
@@ -90,6 +94,9 @@ Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, std
 
 Task<Listing> ExtentOperator::list() {
   const control::PoolStatus status = co_await pool_.status();
+  for (const auto [device, why] : status.unreached) {
+    if (why == Status::kBadKey) unreachable(raw(device), why);
+  }
   Listing listing;
   std::set<uint32_t> orders;
   for (size_t device = 0; device < devices_; ++device) {

@@ -107,7 +107,7 @@ Task<bool> ExtentOperator::is_listed(Head head, std::string tag) {
 
 Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head, const ReleaseOrder& order) {
   const control::PoolStatus status = co_await pool_.status();
-  if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
+  require_all(status);
   std::vector<Request> by_device(devices_);
   if (order.blocks > 0) allot(order.blocks, runtime_.random() >> 32 | 1, head, status, by_device);
   for (size_t device = 0; device < devices_ && !order.tag.empty(); ++device) {
@@ -146,6 +146,8 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
   if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
     throw std::invalid_argument("a release request lasts for up to 24 hours");
   }
+  const control::PoolStatus pool = co_await pool_.status();
+  require_all(pool);
   OffersSeen seen;
   const Instant settled_by = runtime_.now() + kSettlingTime;
   if (!order.tag.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
