@@ -44,6 +44,14 @@ T to_unsigned(py::handle value, const char* name) {
   return static_cast<T>(number);
 }
 
+using OptionalPath = std::optional<std::filesystem::path>;
+
+inline ConnectOptions locating(const OptionalPath& directory, py::handle head, const OptionalPath& socket) {
+  ConnectOptions options{.socket = socket.value_or(""), .directory = directory.value_or("")};
+  if (!head.is_none()) options.head = to_unsigned<unsigned>(head, "head");
+  return options;
+}
+
 // From a tenure.Permit, or any sequence of its three numbers.
 inline std::optional<Permit> to_permit(py::handle permit) {
   if (permit.is_none()) return std::nullopt;

@@ -11,6 +11,7 @@
 #include "binding.h"
 #include "client/cache/keeper.h"
 #include "core/base/duration.h"
+#include "core/config/config.h"
 #include "core/config/size.h"
 
 namespace tenure::python {
@@ -72,10 +73,14 @@ Batch<ValueBuffers<Byte>> to_buffers(const py::list& objects, size_t keys) {
   return buffers;
 }
 
-SharedCache open(const std::filesystem::path& socket, py::handle name_space, py::handle capacity,
-                 double timeout, bool shared, std::vector<std::string> keeper_command) {
+SharedCache open(const OptionalPath& directory, py::handle head, const OptionalPath& socket,
+                 py::handle name_space, py::handle capacity, double timeout, bool shared,
+                 std::vector<std::string> keeper_command) {
+  const ConnectOptions place = locating(directory, head, socket);
   CacheOptions options{
-      .socket = socket,
+      .socket = place.socket,
+      .directory = place.directory,
+      .head = place.head,
       .name_space = to_key(name_space, "namespace"),
       .timeout = to_timeout(timeout),
       .keeper_command = std::move(keeper_command),
@@ -211,7 +216,8 @@ py::object stats(Cache& self) {
 
 void bind_cache(Module& module) {
   Class(py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls."))
-      .def_new(open, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "shared"_a, "keeper_command"_a)
+      .def_new(open, "directory"_a, "head"_a, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a,
+               "shared"_a, "keeper_command"_a)
       .def("set_many", set_many)
       .def("get", get)
       .def("get_many", get_many)
@@ -234,10 +240,12 @@ void bind_cache(Module& module) {
       "text"_a, "In seconds, or None.");
   module.def(
       "run_keeper",
-      [](const std::filesystem::path& socket, bool on_demand) {
-        without_gil([&] { cache::run_keeper(socket, on_demand); });
+      [](const OptionalPath& directory, py::handle head, const OptionalPath& socket, bool on_demand) {
+        const ConnectOptions place = locating(directory, head, socket);
+        const auto found = cluster::find_agent_socket(place.socket, place.directory, place.head);
+        without_gil([&] { cache::run_keeper(found, on_demand); });
       },
-      "socket"_a, "on_demand"_a, "What `tenure cache` does.");
+      "directory"_a, "head"_a, "socket"_a, "on_demand"_a, "What `tenure cache` does.");
 }
 
 }  // namespace tenure::python

@@ -11,13 +11,6 @@ namespace tenure::python {
 namespace {
 
 using namespace py::literals;
-using OptionalPath = std::optional<std::filesystem::path>;
-
-ConnectOptions locating(const OptionalPath& directory, py::handle head, const OptionalPath& socket) {
-  ConnectOptions options{.socket = socket.value_or(""), .directory = directory.value_or("")};
-  if (!head.is_none()) options.head = to_unsigned<unsigned>(head, "head");
-  return options;
-}
 
 std::filesystem::path agent_socket(const OptionalPath& directory, py::handle head,
                                    const OptionalPath& socket) {

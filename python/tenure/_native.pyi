@@ -177,14 +177,18 @@ def connect(
 def agent_socket(directory: StrPath | None, head: SupportsIndex | None, socket: StrPath | None) -> Path: ...
 def parse_size(text: str | bytes) -> int: ...
 def parse_duration(text: str) -> float | None: ...
-def run_keeper(socket: StrPath, on_demand: bool) -> None: ...
+def run_keeper(
+    directory: StrPath | None, head: SupportsIndex | None, socket: StrPath | None, on_demand: bool
+) -> None: ...
 
 MAX_CACHE_KEY_BYTES: int
 
 class Cache:
     def __init__(
         self,
-        socket: StrPath,
+        directory: StrPath | None,
+        head: SupportsIndex | None,
+        socket: StrPath | None,
         namespace: str | bytes,
         capacity: int | None,
         timeout: float,

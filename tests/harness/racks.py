@@ -55,9 +55,11 @@ class Rack:
             self.install(name)
             self.run(name, *COMMANDS[name[0]], name[1:] if number is None else number)
 
-    def run(self, name, *words):
+    def run(self, name, *words, at=None):
         """Starts a daemon in that machine's folder, as it is."""
-        self.daemons[name] = Daemon([TENURE, *words, "--dir", self.top / name], self.top / f"{name}.out")
+        self.daemons[name] = Daemon(
+            [TENURE, *words, "--dir", self.top / (at or name)], self.top / f"{name}.out"
+        )
         self.daemons[name].start()
 
     def power_off(self, name):

@@ -66,16 +66,12 @@ class Cache:
         timeout: float | str = 1.0,
         shared: bool | str = False,
     ) -> None:
-        agent = _native.agent_socket(
+        self._cache: _native.Cache | None = _native.Cache(
             _options.path("directory", directory),
             None if head is None else _options.integer("head", head),
             _options.path("socket", socket),
-        )
-        most = None if capacity is None else _options.size("capacity", capacity)
-        self._cache: _native.Cache | None = _native.Cache(
-            agent,
             namespace,
-            most,
+            None if capacity is None else _options.size("capacity", capacity),
             _options.seconds("timeout", timeout),
             _options.flag("shared", shared),
             _KEEPER_COMMAND,

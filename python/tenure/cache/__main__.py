@@ -5,7 +5,7 @@ import signal
 import sys
 
 import tenure
-from tenure._native import agent_socket, run_keeper
+from tenure._native import run_keeper
 
 
 def main() -> None:
@@ -16,7 +16,7 @@ def main() -> None:
     parser.add_argument("--on-demand", action="store_true", help="detach, and end when empty and unused")
     options = parser.parse_args()
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # Python's handler cannot run while the keeper does
-    run_keeper(agent_socket(options.dir, options.head, options.socket).absolute(), options.on_demand)
+    run_keeper(options.dir, options.head, options.socket, options.on_demand)
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ struct AgentLink::Parts {
   void hang_up(const std::string& why, bool lasting);
 
   net::Loop& loop;
-  const std::filesystem::path path;
+  cluster::AgentSocket place;
   const std::string name;
   const Events events;
   const OwningProcess process{};
@@ -47,13 +47,16 @@ struct AgentLink::Parts {
 
 void AgentLink::Parts::connect() {
   try {
-    socket = net::connect_unix(path);
+    socket = net::connect_unix(place.path);
+    place.check_folder();
     watch = loop.watch(socket.get(), [this] { receive(); });
   } catch (const std::system_error& error) {
     const bool is_ours = error.code() == std::errc::too_many_files_open ||
                          error.code() == std::errc::too_many_files_open_in_system;
     return hang_up(is_ours ? error.what() : fmt::format("{}; is `tenure agent` running?", error.what()),
                    false);
+  } catch (const std::runtime_error& error) {
+    return hang_up(error.what(), true);
   }
   join();
 }
@@ -91,7 +94,8 @@ void AgentLink::Parts::receive() {
   const Json& fields = letter->fields;
   try {
     if (letter->type.empty()) {
-      hang_up(fmt::format("the agent at {} has gone; is `tenure agent` running?", path.string()), false);
+      hang_up(fmt::format("the agent at {} has gone; is `tenure agent` running?", place.path.string()),
+              false);
     } else if (letter->type == "refused") {
       hang_up(fields.at("why"), fields.at("lasting"));
     } else if (letter->type == "lock") {
@@ -132,7 +136,7 @@ void AgentLink::Parts::hang_up(const std::string& why, bool lasting) {
   if (events.failed) events.failed(why, lasting);
 }
 
-AgentLink::AgentLink(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events)
+AgentLink::AgentLink(net::Loop& loop, cluster::AgentSocket socket, std::string worker_name, Events events)
     : parts_(new Parts{loop, std::move(socket), std::move(worker_name), std::move(events)}) {
   parts_->retry = loop.after(0s, [parts = parts_.get()] { parts->connect(); });
 }

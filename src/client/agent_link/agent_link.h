@@ -2,9 +2,9 @@
 // same slot again when the agent restarts. Destroying it gives the slot up.
 #pragma once
 
-#include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 
+#include "core/config/accounts.h"
 #include "core/net/loop.h"
 #include "core/protocol/grant.h"
 
@@ -22,7 +22,7 @@ class AgentLink {
     std::function<nlohmann::json(const std::string& topic)> asked;
   };
 
-  AgentLink(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events);
+  AgentLink(net::Loop& loop, cluster::AgentSocket socket, std::string worker_name, Events events);
   ~AgentLink();
 
   // Asks the agent to free that tenancy's blocks and begin another. It is dropped if the agent is away.

@@ -8,6 +8,7 @@
 #include "client/cache/reading.h"
 #include "client/cache/sharing/shared_space.h"
 #include "client/cache/writing.h"
+#include "core/config/config.h"
 
 namespace tenure {
 namespace {
@@ -28,11 +29,14 @@ CacheOptions checked(CacheOptions options) {
         "capacity is in bytes, and must be at least one block ({}), not {}", kBlockSize, *options.capacity));
   }
   if (options.capacity) *options.capacity -= *options.capacity % kBlockSize;
-  const std::filesystem::path named =
-      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head});
-  options.socket = cache::real_socket(named);
-  remove_keeper_links(options.socket);
   return options;
+}
+
+cluster::AgentSocket socket_for(const CacheOptions& options) {
+  auto socket =
+      cache::real_socket(cluster::find_agent_socket(options.socket, options.directory, options.head));
+  remove_keeper_links(socket.path);
+  return socket;
 }
 
 std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions& options) {
@@ -65,8 +69,8 @@ void require_sharing_keeper(cache::HostAccess& host, const CacheOptions& options
 
 // One process's part in a Cache. A forked child needs one of its own.
 struct Membership {
-  Membership(const CacheOptions& given, Duration patience)
-      : options(given), host(cache::HostAccess::of(given.socket, given)) {
+  Membership(const cluster::AgentSocket& socket, const CacheOptions& given, Duration patience)
+      : options(given), host(cache::HostAccess::of(socket, given)) {
     absl::Cleanup undo = [this] { leave(); };
     host->join(options, patience);
     std::move(undo).Cancel();
@@ -86,7 +90,9 @@ struct Membership {
 
 struct Cache::Parts {
   explicit Parts(const CacheOptions& given)
-      : options(checked(given)), membership(new Membership(options, Duration::max())) {}
+      : options(checked(given)),
+        socket(socket_for(options)),
+        membership(new Membership(socket, options, Duration::max())) {}
   Parts(const Parts&) = delete;
   ~Parts() {
     const library::CancellationHeldOff held_off;
@@ -104,7 +110,7 @@ struct Cache::Parts {
   cache::HostAccess& host() {
     Membership* present = membership;
     if (!present->host->is_inherited()) return *present->host;
-    auto own = std::make_unique<Membership>(options, options.timeout);
+    auto own = std::make_unique<Membership>(socket, options, options.timeout);
     if (!membership.compare_exchange_strong(present, own.get())) return *present->host;
     own->inherited.reset(present);
     return *own.release()->host;
@@ -124,6 +130,7 @@ struct Cache::Parts {
   }
 
   const CacheOptions options;
+  const cluster::AgentSocket socket;
   const std::unique_ptr<cache::SharedSpace> shared =
       options.shared ? std::make_unique<cache::SharedSpace>(options) : nullptr;
   std::atomic<Membership*> membership;

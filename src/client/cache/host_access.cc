@@ -36,22 +36,22 @@ Accesses& own_accesses() {
 
 }  // namespace
 
-std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_socket,
+std::shared_ptr<HostAccess> HostAccess::of(const cluster::AgentSocket& agent_socket,
                                            const CacheOptions& options) {
   Accesses& all = own_accesses();
   const MutexLock lock(all.mutex);
-  std::shared_ptr<HostAccess> access = all.by_socket[agent_socket].lock();
+  std::shared_ptr<HostAccess> access = all.by_socket[agent_socket.path].lock();
   if (!access) {
     // A forked child leaks it, because its thread and its locks were the parent's.
     access.reset(new HostAccess(agent_socket, options.keeper_command), [](HostAccess* self) {
       if (!self->is_inherited()) delete self;
     });
-    all.by_socket[agent_socket] = access;
+    all.by_socket[agent_socket.path] = access;
   }
   return access;
 }
 
-HostAccess::HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command)
+HostAccess::HostAccess(cluster::AgentSocket agent_socket, std::vector<std::string> keeper_command)
     : agent_socket_(std::move(agent_socket)),
       keeper_command_(std::move(keeper_command)),
       interrupted_([this] { return stopping_ || Call::is_interrupted(); }) {}
@@ -151,16 +151,18 @@ void HostAccess::watch() {
 
 void HostAccess::connect(Duration timeout, Duration patience) {
   try {
-    std::unique_ptr<KeeperLink> link =
-        KeeperLink::starting(agent_socket_, keeper_command_, std::min(kStartTimeout, patience), interrupted_);
+    agent_socket_.check_folder();
+    std::unique_ptr<KeeperLink> link = KeeperLink::starting(agent_socket_.path, keeper_command_,
+                                                            std::min(kStartTimeout, patience), interrupted_);
     if (view().worker == nullptr) {
-      auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_,
+      auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_.path,
                                                               .name = kCacheUserName,
                                                               .timeout = std::min(kJoinTimeout, patience),
                                                               .interrupted = interrupted_}));
       // A slot is kept only if the keeper had its own meanwhile. It may be the one that the next keeper
       // needs.
       if (link->has_ended()) throw NoKeeper("the keeper has gone");
+      agent_socket_.check_folder();
       const MutexLock lock(mutex_);
       worker_ = std::move(worker);
     }
@@ -242,17 +244,23 @@ void HostAccess::lose_keeper(const std::exception& why) {
     if (std::exchange(warned_, true) || stopping_) return;
   }
   const std::string text =
-      fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what());
+      fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.path.string(), why.what());
   const std::scoped_lock warning(warning_);
   for (const CacheOptions* member : std::set(members_)) {  // a `warn` may open or close another
     if (members_.contains(member) && member->warn) Call::call_back([&] { member->warn(text); });
   }
 }
 
+std::shared_ptr<const Index> HostAccess::map_index(Index::Use use) {
+  std::shared_ptr<const Index> index = Index::map(keeper_file(agent_socket_.path, "index"), use);
+  if (index) agent_socket_.check_folder();
+  return index;
+}
+
 std::shared_ptr<const Index> HostAccess::index() {
   if (index_ && index_->stands()) return index_;
   index_.reset();
-  index_ = Index::map(keeper_file(agent_socket_, "index"));
+  index_ = map_index(Index::Use::kAny);
   if (index_) {
     for (const SpaceName& name_space : std::exchange(to_clear_, {})) index_->clear(name_space.id_in(*index_));
   }
@@ -265,7 +273,7 @@ std::shared_ptr<const Index> HostAccess::index_for_erasing() {
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::not_enough_memory) throw;
   }
-  return Index::map(keeper_file(agent_socket_, "index"), Index::Use::kErasing);
+  return map_index(Index::Use::kErasing);
 }
 
 HostAccess::IndexAndWorker HostAccess::view() {
@@ -330,7 +338,9 @@ std::unique_ptr<KeeperLink> HostAccess::borrow_link() {
       return link;
     }
   }
-  return std::make_unique<KeeperLink>(agent_socket_);
+  auto link = std::make_unique<KeeperLink>(agent_socket_.path);
+  agent_socket_.check_folder();
+  return link;
 }
 
 void HostAccess::give_back(std::unique_ptr<KeeperLink> link) {

@@ -15,6 +15,7 @@
 #include "client/cache/sharing/switchboard.h"
 #include "core/base/mutex.h"
 #include "core/base/owning_process.h"
+#include "core/config/accounts.h"
 #include "tenure/cache.h"
 
 namespace tenure::cache {
@@ -39,9 +40,9 @@ class HostAccess {
     const EntryRef reserved_;
   };
 
-  static std::shared_ptr<HostAccess> of(const std::filesystem::path& agent_socket,
+  static std::shared_ptr<HostAccess> of(const cluster::AgentSocket& agent_socket,
                                         const CacheOptions& options);
-  HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command);
+  HostAccess(cluster::AgentSocket agent_socket, std::vector<std::string> keeper_command);
   ~HostAccess();
 
   // In a forked child nothing else may be called.
@@ -83,13 +84,14 @@ class HostAccess {
   void connect(Duration timeout, Duration patience);
   std::vector<StatedCapacity> stated_capacities() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Makes `link` the anchor, if the keeper answers on it.
+  std::shared_ptr<const Index> map_index(Index::Use use);
   void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
   // Tells the keeper of any change of the capacities, without waiting. True once it has answered everything.
   bool tell_keeper() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void await_keeper(Duration timeout);
   void report_counts();
 
-  const std::filesystem::path agent_socket_;
+  cluster::AgentSocket agent_socket_;  // from real_socket, so it no longer changes
   const std::vector<std::string> keeper_command_;
   const Interrupted interrupted_;
   const OwningProcess process_;

@@ -8,7 +8,8 @@
 
 namespace tenure::cache {
 
-std::filesystem::path real_socket(const std::filesystem::path& path) {
+cluster::AgentSocket real_socket(cluster::AgentSocket named) {
+  const std::filesystem::path& path = named.path;
   std::error_code absent;
   std::filesystem::path real = canonical(path, absent);
   struct statx file {};
@@ -30,7 +31,14 @@ std::filesystem::path real_socket(const std::filesystem::path& path) {
                     "folder: mount the agent's whole folder, or use a symbolic link",
                     real.string()));
   }
-  return real;
+  cluster::AgentSocket found{real, named.accounts};
+  try {
+    named.check_folder();
+    found.check_folder();
+  } catch (const std::runtime_error& error) {
+    Error(Failure::kUnavailable, error.what()).raise();
+  }
+  return found;
 }
 
 }  // namespace tenure::cache

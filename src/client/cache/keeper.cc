@@ -206,10 +206,11 @@ Worker join_agent(const Path& agent_socket) {
 
 }  // namespace
 
-void run_keeper(const Path& named_socket, bool on_demand) {
+void run_keeper(const cluster::AgentSocket& named_socket, bool on_demand) {
   survive_hangups(on_demand);
-  poll_until(kDefaultTimeout, 20ms, [&] { return is_socket(named_socket); });  // the agent may be starting
-  const Path agent_socket = real_socket(named_socket);
+  // The agent may be starting.
+  poll_until(kDefaultTimeout, 20ms, [&] { return is_socket(named_socket.path); });
+  const Path agent_socket = real_socket(named_socket).path;
   remove_keeper_links(agent_socket);
   claim_keeper_stem(agent_socket);
   const Path service_path = keeper_file(agent_socket, "service");

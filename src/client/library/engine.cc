@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/library/report.h"
+#include "core/config/config.h"
 
 namespace tenure::library {
 namespace {
@@ -31,7 +32,7 @@ std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
   return engine;
 }
 
-void Engine::begin_joining(const ConnectOptions& options, const std::filesystem::path& socket) {
+void Engine::begin_joining(const ConnectOptions& options, const cluster::AgentSocket& socket) {
   agent::AgentLink::Events events;
   events.granted = [this](const Grant& grant) {
     shared_loop_.mutex.assume_held();
@@ -88,7 +89,7 @@ void Engine::report_losses() {
 }
 
 void Engine::await_first_grant(const ConnectOptions& options) {
-  const std::filesystem::path socket = agent_socket(options);
+  const auto socket = cluster::find_agent_socket(options.socket, options.directory, options.head);
   {
     const MutexLock lock(shared_loop_.mutex);
     begin_joining(options, socket);
@@ -99,7 +100,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
   stragglers_ = {};
   if (core_.router().live().any()) return;
   if (core_.obstacle() == Status::kBanned) worker::fenced(FenceCause::kBan).raise();
-  unavailable(fmt::format("cannot join the agent at {}: {}", socket.string(), join_obstacle_)).raise();
+  unavailable(fmt::format("cannot join the agent at {}: {}", socket.path.string(), join_obstacle_)).raise();
 }
 
 void Engine::close(Timeout timeout, bool interruptible) {

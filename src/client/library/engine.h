@@ -253,7 +253,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // Returns the one that it replaces.
   std::shared_ptr<Listener> set_listener(Listener listener) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   void tell_listener(const ReleaseRequest& request) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
-  void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
+  void begin_joining(const ConnectOptions& options, const cluster::AgentSocket& socket)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
   void report_losses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
   void await_first_grant(const ConnectOptions& options);

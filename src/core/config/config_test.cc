@@ -253,11 +253,11 @@ TEST(AgentSocket, ComesFromTheFirstThatIsGiven) {
   const Scratch scratch;
   const Config config = create_local(scratch.dir(), {.hosts = 2});
   unsetenv("TENURE_SOCKET");
-  EXPECT_EQ(find_agent_socket("", "", {}), kDefaultSocket);
+  EXPECT_EQ(find_agent_socket("", "", {}).path, kDefaultSocket);
   setenv("TENURE_SOCKET", "/named.sock", 1);
-  EXPECT_EQ(find_agent_socket("", "", {}), "/named.sock");
-  EXPECT_EQ(find_agent_socket("", scratch.dir(), 1), config.hosts[1].socket);
-  EXPECT_EQ(find_agent_socket("/given.sock", scratch.dir(), 1), "/given.sock");
+  EXPECT_EQ(find_agent_socket("", "", {}).path, "/named.sock");
+  EXPECT_EQ(find_agent_socket("", scratch.dir(), 1).path, config.hosts[1].socket);
+  EXPECT_EQ(find_agent_socket("/given.sock", scratch.dir(), 1).path, "/given.sock");
   EXPECT_THAT([&] { find_agent_socket("", scratch.dir(), {}); }, complains("say which head"));
   EXPECT_THAT([&] { find_agent_socket("", scratch.dir(), 2); }, complains("has no host"));
   EXPECT_THAT([] { find_agent_socket("", "", 1); }, complains("needs the cluster's folder"));

@@ -42,7 +42,8 @@ bool write_spare(const Path& dir, std::string_view text) {
   }
 }
 
-Pids parse_pids(std::istream& file, const Path& name) {
+Pids parse_pids(const std::optional<std::string>& text, const Path& name) {
+  std::istringstream file(text.value_or(""));
   if (std::string format; file >> format && format != kFormat) {
     throw std::runtime_error(
         fmt::format("{} is not in the format {}: stop the cluster with the version that started it",
@@ -83,14 +84,13 @@ std::optional<pid_t> Pids::find(DaemonId daemon) const {
 }
 
 Pids read_pids(const Path& dir) {
-  std::ifstream file(pids_file(dir));
-  if (!file) file.open(spare_file(dir));
-  return parse_pids(file, pids_file(dir));
+  const Accounts accounts = accounts_of(dir);
+  const std::optional<std::string> text = accounts.read(pids_file(dir));
+  return parse_pids(text ? text : accounts.read(spare_file(canonical_folder(dir))), pids_file(dir));
 }
 
-Pids read_pids_in(const Path& runtime) {
-  std::ifstream file(runtime / kPidsFile);
-  return parse_pids(file, runtime / kPidsFile);
+Pids read_pids_in(const Path& runtime, const Accounts& accounts) {
+  return parse_pids(accounts.read(runtime / kPidsFile), runtime / kPidsFile);
 }
 
 // Either list will do, so the cluster runs on with a full disk or with a full tmpfs.

@@ -66,13 +66,17 @@ Path hashed(const Path& dir) {
   return Path(kTmpfs) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash.begin(), hash.begin() + 8, ""));
 }
 
-// Empty if there is none.
+// Empty if it is none.
+Path parse_note(const std::string& text) {
+  if (!text.starts_with(kNoteFormat) || !text.ends_with('\n')) return {};
+  return text.substr(kNoteFormat.size(), text.size() - kNoteFormat.size() - 1);
+}
+
 Path read_note(const Path& file) {
   std::error_code unreadable;
   std::string text;
   if (is_regular_file(file, unreadable)) std::getline(std::ifstream(file), text, '\0');
-  if (!text.starts_with(kNoteFormat) || !text.ends_with('\n')) return {};
-  return text.substr(kNoteFormat.size(), text.size() - kNoteFormat.size() - 1);
+  return parse_note(text);
 }
 
 void write_note(const Path& file, const Path& path) {
@@ -83,7 +87,7 @@ void write_note(const Path& file, const Path& path) {
 
 // As when `dir` is a copy of a running cluster's folder, or stands where that folder once did.
 bool is_anothers(const Path& runtime, const Path& dir) {
-  const Path home = home_of(runtime);
+  const Path home = home_of(runtime, Accounts::owning({runtime}));
   std::error_code gone;
   return !home.empty() && home != dir && !equivalent(home, dir, gone) &&
          read_note(home / kRuntimeNote) == runtime;
@@ -109,11 +113,14 @@ bool reserves_a_device(const Path& runtime, const Config& config) {
 
 }  // namespace
 
+Accounts accounts_of(const Path& dir) { return Accounts::owning({dir, dir / kRuntimeNote}); }
+
 Path default_runtime_folder(const Path& dir) {
   Path runtime = read_note(dir / kRuntimeNote);
   // `down` removes this folder, so a note may name no other kind.
   const bool sound = runtime.parent_path() == kTmpfs && runtime.filename().string().starts_with(kPrefix);
-  if (!sound || home_of(runtime).empty() || is_anothers(runtime, dir)) runtime = hashed(dir);
+  if (!sound || home_of(runtime, accounts_of(dir)).empty() || is_anothers(runtime, dir))
+    runtime = hashed(dir);
   while (is_anothers(runtime, dir)) runtime = hashed(runtime);
   return runtime;
 }
@@ -125,33 +132,37 @@ void tie_runtime_folder(const Path& dir, const Path& runtime) {
 
 void report_move(const Path& dir) try {
   const Path runtime = default_runtime_folder(dir);
-  const Path home = home_of(runtime);
+  const Accounts accounts = accounts_of(dir);
+  const Path home = home_of(runtime, accounts);
   if (home.empty() || home == dir) return;
   if (exists(home / kConfigFile) && default_runtime_folder(home) == runtime) return;
-  if (read_pids_in(runtime).supervisor()) write_note(runtime / kHomeNote, dir);
+  if (read_pids_in(runtime, accounts).supervisor()) write_note(runtime / kHomeNote, dir);
 } catch (const std::runtime_error&) {  // as for a worker of another user
 }
 
-Path home_of(const Path& runtime) { return read_note(runtime / kHomeNote); }
+Path home_of(const Path& runtime, const Accounts& accounts) {
+  return parse_note(accounts.read(runtime / kHomeNote).value_or(""));
+}
 
 bool is_in_use(const Path& runtime) {
   std::error_code missing;
   for (const Path& entry : fs::directory_iterator(runtime, missing)) {
     if (entry.extension() == ".memory") return true;
   }
-  return std::ranges::any_of(read_pids_in(runtime).processes,
+  return std::ranges::any_of(read_pids_in(runtime, Accounts::owning({runtime})).processes,
                              [](const auto& entry) { return entry.second.alive(); });
 }
 
 void refuse_to_displace(const Config& config) {
   const Path own = default_runtime_folder(config.dir);
+  accounts_of(config.dir).find(config.runtime);
   for (const Path& runtime : runtime_folders()) {
     const bool same_ports = reserves_a_device(runtime, config);
     if (runtime != own && same_ports && is_in_use(runtime)) {
       throw std::runtime_error(fmt::format(
           "the cluster in {0} has the same ports, as if this folder were a copy of it: stop it with `tenure "
           "down --dir {0}`, or make a new cluster in an empty folder",
-          home_of(runtime).string()));
+          home_of(runtime, Accounts::owning({runtime})).string()));
     }
     if (runtime == own && !same_ports && read_note(config.dir / kRuntimeNote) != own && is_in_use(own)) {
       throw std::runtime_error(fmt::format(
@@ -183,16 +194,7 @@ void make_runtime_folder(const Config& config) {
   const std::string what = "cannot make " + config.runtime.string();
   create_directories(config.runtime.parent_path());
   if (mkdir(config.runtime.c_str(), 0755) != 0 && errno != EEXIST) throw_errno(what);
-  // The name is predictable and every user can write to /dev/shm, so another user could have made this path
-  // first.
-  struct stat folder {};
-  struct stat cluster {};
-  checked(lstat(config.runtime.c_str(), &folder), what);
-  checked(stat(config.dir.c_str(), &cluster), what);
-  if (folder.st_uid != geteuid() && folder.st_uid != cluster.st_uid && folder.st_uid != 0) {
-    throw std::runtime_error(fmt::format("{} belongs to another user: remove it, or set `runtime` in {}",
-                                         config.runtime.string(), kConfigFile));
-  }
+  if (!accounts_of(config.dir).find(config.runtime)) throw_errno(what);
   try {
     if (config.runtime == default_runtime_folder(config.dir)) tie_runtime_folder(config.dir, config.runtime);
   } catch (const std::system_error&) {  // a daemon must start in a folder that is full or read-only
@@ -213,12 +215,15 @@ bool release_retired_memory(const Config& config, unsigned index) {
            parse_address(config.devices[other].address).host == parse_address(device.address).host;
   });
   if (inherited || !exists(device.memory)) return false;
+  accounts_of(config.dir).find(config.runtime);
   refuse_if_locked(device.memory);
   remove_memory(device);
   return !exists(device.memory);
 }
 
 void release_memory(const Config& config) {
+  for (const Path& folder : {config.runtime, default_runtime_folder(config.dir)})
+    accounts_of(config.dir).find(folder);
   refuse_if_running(config);
   for (const DeviceConfig& device : config.devices) {
     remove_memory(device);

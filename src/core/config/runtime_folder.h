@@ -11,6 +11,9 @@ namespace tenure::cluster {
 // "/dev/shm/tenure-HASH": short enough for sockets, however long `dir` is. REQUIRES: `dir` is canonical.
 Path default_runtime_folder(const Path& dir);
 
+// Those that own the cluster's folder, or have started its daemons there.
+Accounts accounts_of(const Path& dir);
+
 // From now until release_memory, the cluster's folder keeps its default runtime folder wherever it is moved.
 // REQUIRES: that exists, and `dir` is canonical.
 void tie_runtime_folder(const Path& dir, const Path& runtime);
@@ -18,8 +21,8 @@ void tie_runtime_folder(const Path& dir, const Path& runtime);
 // A move to another file system is a copy and a removal, so whoever finds the folder has to tell a running
 // `up` where it went. With no `up`, the first daemon to start settles that, since `dir` may be a mere backup.
 void report_move(const Path& dir);
-// The cluster's folder, as last reported. Empty if it never was.
-Path home_of(const Path& runtime);
+// The cluster's folder, as one of `accounts` last reported it. Empty if none did.
+Path home_of(const Path& runtime, const Accounts& accounts);
 
 // Whether a cluster that keeps its files there has a process or a memory, and so may have claims.
 bool is_in_use(const Path& runtime);

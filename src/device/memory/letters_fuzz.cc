@@ -19,7 +19,8 @@ char mark_of(Head head) { return static_cast<char>('a' + raw(head)); }
 
 class Fuzzer : public Rig {
  public:
-  explicit Fuzzer(FuzzedDataProvider& input) : Rig({.blocks = 4, .members = 0b11}), input_(input) {
+  explicit Fuzzer(FuzzedDataProvider& input)
+      : Rig({.blocks = 4, .members = {{Head{0}, 0}, {Head{1}, 0}}}), input_(input) {
     for (uint16_t head = 0; head <= kOutsider; ++head) {
       const Client& own = workers_.emplace_back(worker(head));
       claim(own, head);

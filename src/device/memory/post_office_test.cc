@@ -15,7 +15,7 @@ constexpr BoxAddress kBobs{Head{1}};
 // Ann holds block 1. Head 2 is no member.
 class Letters : public testing::Test, public Rig {
  protected:
-  Letters() : Rig({.lanes = 2, .members = 0b11}) {
+  Letters() : Rig({.lanes = 2, .members = {{Head{0}, 0}, {Head{1}, 0}}}) {
     claim(anns_worker_, 1);
     anns_worker_.store(block(1), std::string(kBlockBytes, 'a'));
     ann_.listen();
@@ -97,7 +97,7 @@ TEST_F(Letters, EndWhenTheReceiverIsFenced) {
 
 TEST_F(Letters, EndWhenTheReceiverIsNoLongerAMember) {
   begin_long_letter();
-  device->set_members(0b01);
+  device->set_members({{Head{0}, 0}});
   EXPECT_EQ(parts(bob_), "C");
 }
 

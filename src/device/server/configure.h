@@ -14,6 +14,6 @@ std::vector<unsigned> neighbours_of(const cluster::Config& config, unsigned inde
 uint64_t memory_budget_for(const cluster::Config& config, unsigned index);
 bool overcommits(const cluster::Config& config, unsigned index);
 
-device::HeadSet cache_members(const cluster::Config& config);
+device::CacheMembers cache_members(const cluster::Config& config);
 
 }  // namespace tenure::server

@@ -1,7 +1,6 @@
 // `tenure cache`: runs the keeper of a host's cache.
 #include "client/cache/keeper.h"
-#include "core/config/config.h"
-#include "tenure/tenure.h"
+#include "core/config/runtime_folder.h"
 #include "tools/cli/daemon_output.h"
 #include "tools/cli/options.h"
 
@@ -15,10 +14,12 @@ struct Flags {
 };
 
 int run(const Common& common, const Flags& flags) {
-  const std::filesystem::path socket = flags.host ? cluster::load_config(common.dir).host(*flags.host).socket
-                                                  : agent_socket({.socket = flags.socket});
+  const cluster::AgentSocket socket =
+      flags.host ? cluster::AgentSocket{cluster::load_config(common.dir).host(*flags.host).socket,
+                                        cluster::accounts_of(common.dir)}
+                 : cluster::find_agent_socket(flags.socket, "", std::nullopt);
   if (!flags.on_demand) log_without_waiting();  // one on demand writes to a file
-  cache::run_keeper(absolute(socket), flags.on_demand);
+  cache::run_keeper(socket, flags.on_demand);
   return 0;
 }
 

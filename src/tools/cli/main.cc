@@ -1,5 +1,6 @@
 // The `tenure` program: gathers the commands that this folder's files define, and runs one.
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
@@ -114,6 +115,7 @@ void Command::enrol(const std::string& path, const std::string& summary,
 }  // namespace tenure::cli
 
 int main(int argc, char** argv) {
+  umask(umask(0) | S_IWOTH);  // whoever can write among a cluster's files can steer it
   try {
     return tenure::cli::run(argc, argv);
   } catch (const std::invalid_argument& error) {

@@ -52,6 +52,9 @@ class HostOnPool {
     return std::max(console_.config.key_generation(head_).value_or(0), policy().key_floor.value()) + 1;
   }
 
+  // It ends the head's membership of the pool-wide cache, whatever file the devices have.
+  uint32_t next_holders_generation() { return (holder_of(next_generation()) + 1) * kGenerationsPerHolder; }
+
   // Each throws if no device took the change. One that only some took is noted in shortfall().
   uint32_t revoke_below(uint32_t next) {
     change(console_.pool.revoke_keys(head_, next));
@@ -177,7 +180,7 @@ int add_host(const Common& common, const MembershipFlags& flags) {
     refuse_if_a_host_is_forgotten(config, member.status());
     if (!waiting || !vouched) return waiting.value_or(0);
     // Nothing here shows whether that key was given to a machine, which may be off now.
-    const uint32_t next = member.next_generation();
+    const uint32_t next = member.next_holders_generation();
     editor.write_key_of(head, next);  // first, or after an interruption the head would seem another folder's
     member.revoke_below(next);
     member.start_afresh();
@@ -276,7 +279,7 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   HostOnPool member(editor.config(), host.head);
   refuse_if_a_host_is_forgotten(editor.config(), member.status());
   if (!flags.force) refuse_unless_empty(member, host);
-  editor.rekey(host, member.revoke_below(member.next_generation()), text);
+  editor.rekey(host, member.revoke_below(member.next_holders_generation()), text);
   member.start_afresh();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.{}", host.name, raw(host.head),

@@ -123,6 +123,7 @@ size_t stop_all(const Path& dir) {
 Supervisor::Supervisor(cluster::Config config)
     : config_(std::move(config)),
       folder_(open_file(config_.dir, O_PATH)),
+      accounts_(cluster::accounts_of(config_.dir)),
       default_runtime_(cluster::default_runtime_folder(config_.dir)),
       pool_name_(config_.pool_name()) {
   // A takeover that cannot write its files must fail before it stops anything.
@@ -182,7 +183,7 @@ void Supervisor::follow_config(Instant now) {
   const auto has_config = [&](const Path& dir) {
     return !dir.empty() && dir != stand_in_.dir() && exists(dir / cluster::kConfigFile, gone);
   };
-  const std::array places = {held, config_.dir, cluster::home_of(default_runtime_)};
+  const std::array places = {held, config_.dir, cluster::home_of(default_runtime_, accounts_)};
   const auto dir = std::ranges::find_if(places, has_config);
   const bool was_usable = std::exchange(folder_is_usable_, false);
   if (dir == places.end()) return;

@@ -50,7 +50,8 @@ class Supervisor {
   static void postpone(Supervised& entry, Instant now);
 
   cluster::Config config_;
-  Fd folder_;  // tells where the folder is, once it has been moved
+  Fd folder_;                         // tells where the folder is, once it has been moved
+  const cluster::Accounts accounts_;  // as at the start, since the folder may be gone
   const cluster::Path default_runtime_;
   const uint32_t pool_name_;
   bool took_over_ = false;
