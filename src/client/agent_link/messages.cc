@@ -4,12 +4,14 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "core/base/modest_json.h"
+
 namespace tenure::agent {
 namespace {
 
 constexpr std::string_view kEnclosed = R"({"v":1,"type":"enclosed"})";
 constexpr off_t kMaxEnclosedBytes = 256 << 20;
-constexpr int kMaxDepth = 32;  // copying and printing JSON recurse
+constexpr size_t kMostValues = 1 << 20;
 
 std::string read_enclosure(const Fd& file) {
   struct stat facts {};
@@ -18,16 +20,6 @@ std::string read_enclosure(const Fd& file) {
   }
   std::string text(facts.st_size, '\0');
   return pread(file.get(), text.data(), text.size(), 0) == facts.st_size ? text : std::string();
-}
-
-// The parser could check this itself, but takes quadratic time if it is given a callback.
-bool is_shallow(const Json& json, int levels) {  // NOLINT(misc-no-recursion): `levels` bounds it
-  if (!json.is_structured()) return true;
-  if (levels == 0) return false;
-  for (const Json& part : json) {  // NOLINT(readability-use-anyofallof)
-    if (!is_shallow(part, levels - 1)) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -46,9 +38,9 @@ bool is_enclosed(const net::Message& message) { return message.text == kEnclosed
 
 Letter unseal(net::Message message) {
   if (is_enclosed(message)) message.text = read_enclosure(message.passed);
+  if (!is_modest_json(message.text, kMostValues)) return {};
   try {
     Json fields = Json::parse(message.text);
-    if (!is_shallow(fields, kMaxDepth)) return {};
     return {fields.at("type"), fields.at("v"), std::move(fields), std::move(message.passed)};
   } catch (const Json::exception&) {
     return {};

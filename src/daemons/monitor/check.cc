@@ -108,10 +108,12 @@ class LeakSearch {
       const Head head = queue.back();
       queue.pop_back();
       std::vector<DeviceIndex> attached;
+      BlockCount pool_blocks = 0;
       for (size_t device = 0; device < heads_.size(); ++device) {
+        pool_blocks += ports_[device].site.blocks;
         if (heads_[device].of(head).tenancy.is_live()) attached.push_back(DeviceIndex{} + device);
       }
-      Task<HostHoldings> asking = ask_host(services_, attached, head);
+      Task<HostHoldings> asking = ask_host(services_, attached, head, pool_blocks);
       HostHoldings answer = co_await asking;
       answers_[raw(head)] = std::move(answer);
     }

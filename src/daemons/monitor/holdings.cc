@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/base/modest_json.h"
+
 namespace tenure::monitor {
 namespace {
 
@@ -10,6 +12,9 @@ using Json = nlohmann::json;
 constexpr Duration kAnswerLimit = 5s;  // the agent waits 2 s for its workers
 constexpr Duration kFirstPause = 2ms;
 constexpr Duration kLongestPause = 100ms;
+constexpr size_t kMostValues = 1 << 17;
+constexpr uint64_t kMostBytesBesideLists = 1 << 20;
+constexpr uint64_t kMostBytesPerBlock = 3;  // of the pool, however its workers' blocks interleave
 
 WorkerHoldings parse_worker(const Json& worker) {
   WorkerHoldings holdings{.name = worker.at("name")};
@@ -50,7 +55,7 @@ bool WorkerHoldings::holds(PoolBlock block) const {
 }
 
 Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
-                            AgentTopic topic) {
+                            AgentTopic topic, BlockCount listable) {
   Runtime& runtime = services.runtime();
   AgentAnswer unanswered{.failure = "it is attached to no device that answers"};
   for (const DeviceIndex device : devices) {
@@ -64,7 +69,11 @@ Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceI
       const Reply reply = co_await services.call(device, question);
       if (reply.ok() && reply.payload.size() > sizeof(uint64_t)) {
         answer += text_of(ByteView(reply.payload).subspan(sizeof(uint64_t)));
-        if (answer.size() >= read_as<uint64_t>(reply.payload)) co_return whole;
+        const auto length = read_as<uint64_t>(reply.payload);
+        const bool fits = length <= kMostBytesBesideLists + listable * kMostBytesPerBlock;
+        if (fits && answer.size() < length) continue;
+        if (!fits || !is_modest_json(answer, kMostValues)) answer.clear();
+        co_return whole;
       } else if (reply.status != Status::kNotReady) {
         unanswered.failure = control::explain_failed_call(reply);
         break;
@@ -79,8 +88,10 @@ Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceI
   co_return unanswered;
 }
 
-Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head) {
-  Task<AgentAnswer> asking = ask_agent(services, std::move(devices), head, AgentTopic::kHoldings);
+Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
+                            BlockCount pool_blocks) {
+  Task<AgentAnswer> asking =
+      ask_agent(services, std::move(devices), head, AgentTopic::kHoldings, pool_blocks);
   const AgentAnswer answer = co_await asking;
   if (answer.failure.empty()) co_return parse_holdings(answer.text);
   HostHoldings unanswered{.failure = answer.failure};

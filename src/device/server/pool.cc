@@ -57,11 +57,11 @@ Pool::Pool(const PoolOptions& options)
       ring_path_(options.server.ring_socket),
       memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
-      service_(
-          {options.log, device_.info().id, [this](Head head) { server_.ring(head); },
-           [this] { return problem(); }, settle_roots(options.server),
-           [this] { return server_.lacking(Feature::kManyDevices); }, [this] { return device_.traffic(); }},
-          device_now()),
+      service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
+                [this] { return problem(); }, settle_roots(options.server),
+                [this] { return server_.lacking(Feature::kManyDevices); },
+                [this] { return device_.traffic(); }, [this](Head head) { return device_.is_banned(head); }},
+               device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }) {
   options.before_serving(*this);
   device_.tend_capacity(device_now());

@@ -42,14 +42,13 @@ Status Questions::answer(Head head, const ServiceRequest& request, ByteView piec
   if (found == open_[head].end() || found->second.is_answered()) return Status::kMismatch;
   Question& question = found->second;
   if (request.offset == 0) {
-    question.length = 0;
-    question.answer = Bytes();
-    if (request.length > kMostAnswerBytes - answer_bytes()) return Status::kNoMemory;
+    if (request.length > kMostAnswerBytes) return Status::kNoMemory;
     question.length = request.length;
-    question.answer.reserve(request.length);
+    question.answer = Bytes();
   }
   const bool follows = request.length == question.length && request.offset == question.answer.size();
   if (!follows || piece.size() > request.length - request.offset) return Status::kMismatch;
+  if (!make_room(head, piece.size())) return Status::kNoMemory;
   append(question.answer, piece);
   return Status::kOk;
 }
@@ -62,12 +61,22 @@ void Questions::drop_abandoned(DeviceTime now) {
   }
 }
 
-uint64_t Questions::answer_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [head, questions] : open_) {
-    for (const auto& [id, question] : questions) bytes += question.length;
+// At the cost of the head that has the most, unless that is this one.
+bool Questions::make_room(Head head, uint64_t bytes) {
+  for (;;) {
+    std::map<Head, uint64_t> held{{head, bytes}};
+    uint64_t all = bytes;
+    for (const auto& [each, questions] : open_) {
+      for (const auto& [id, question] : questions) {
+        held[each] += question.answer.size();
+        all += question.answer.size();
+      }
+    }
+    if (all <= kMostAnswerBytes) return true;
+    const Head largest = std::ranges::max_element(held, {}, [](auto& entry) { return entry.second; })->first;
+    if (largest == head) return false;
+    open_.erase(largest);
   }
-  return bytes;
 }
 
 }  // namespace tenure::server

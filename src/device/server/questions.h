@@ -39,7 +39,7 @@ class Questions {
     bool is_answered() const { return length != 0 && answer.size() == length; }
   };
 
-  uint64_t answer_bytes() const;
+  bool make_room(Head head, uint64_t bytes);
 
   const std::function<void(Head)> ring_;
   std::map<Head, std::map<uint64_t, Question>> open_;  // by head and id

@@ -83,6 +83,7 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
       questions_.list(caller.head, out);
       break;
     case ServiceCall::kAnswer:
+      if (request.id != 0 && options_.is_banned(caller.head)) return Status::kBanned;
       return questions_.answer(caller.head, request, rest);
   }
   return Status::kOk;

@@ -25,6 +25,7 @@ class Service {
       return std::vector<std::pair<Role, Head>>();
     };
     std::function<TrafficByHead()> traffic = [] { return TrafficByHead(); };
+    std::function<bool(Head)> is_banned = [](Head) { return false; };
   };
 
   Service(ServerOptions options, DeviceTime now);

@@ -40,6 +40,7 @@ class ServiceTest : public testing::Test, private device::ReplyBuffer {
 
   DeviceTime now{1000s};
   unsigned rings = 0;
+  bool banned = false;
 
  private:
   std::span<std::byte> prepare(size_t size) override {
@@ -50,7 +51,12 @@ class ServiceTest : public testing::Test, private device::ReplyBuffer {
 
   const TempFolder folder_;
   Bytes frame_;
-  Service service_{{folder_.path(), DeviceId{1}, [this](Head) { ++rings; }, [] { return ""; }}, now};
+  Service service_{{.log = folder_.path(),
+                    .memory = DeviceId{1},
+                    .ring = [this](Head) { ++rings; },
+                    .problem = [] { return ""; },
+                    .is_banned = [this](Head) { return banned; }},
+                   now};
 };
 
 TEST_F(ServiceTest, EachPartyMayMakeOnlyItsOwnCalls) {
@@ -111,6 +117,18 @@ TEST_F(ServiceTest, AnswersTakeBoundedMemoryAndAbandonedOnesGiveItBack) {
   now += Questions::kKept + 1s;
   ask(2);
   EXPECT_EQ(answer(2, 0, 1, Bytes(1)), Status::kOk);
+}
+
+TEST_F(ServiceTest, AHostThatHasTheWholeBudgetMakesWayForAnother) {
+  EXPECT_EQ(fill(1, kMostAnswerBytes), Status::kOk);
+  EXPECT_EQ(fill(2, kServicePieceBytes, kOtherAgent), Status::kOk);
+  EXPECT_EQ(fill(3, kMostAnswerBytes), Status::kNoMemory);
+  EXPECT_EQ(answer(2, kServicePieceBytes, kMostAnswerBytes, Bytes(1), kOtherAgent), Status::kOk);
+}
+
+TEST_F(ServiceTest, ABannedHostGetsNoneOfTheBudget) {
+  banned = true;
+  EXPECT_EQ(fill(1, kServicePieceBytes), Status::kBanned);
 }
 
 }  // namespace
