@@ -23,20 +23,24 @@ def batches_count_releases(case):
     batches = defaultdict(list)
     for claim in case.history.claims:
         for call in claim.endings:
-            if call.ok and hasattr(call, "released"):
+            if call.op == "release" and call.batch is not None:
                 batches[call.process, call.batch].append((claim, call))
     for batch in batches.values():
+        # A worker may be killed between recording the one outcome for each claim.
+        call = next((each for _, each in batch if each.ok and hasattr(each, "released")), None)
+        if call is None:
+            continue
         least = most = 0
-        for claim, call in batch:
-            others = [end for end in claim.endings if end is not call]
+        for claim, own in batch:
+            others = [end for end in claim.endings if end is not own]
             before = max((proof.earliest for proof in claim.proofs if proof.end < call.start), default=None)
             unheard = case.excuses.unheard(claim.process, claim.device)
             least += not others and not unheard.touches(before or claim.grant.earliest, call.latest)
             barriers = case.excuses.barriers_of(claim.head, claim.device)
             lost = any(claim.grant.latest < each.before and each.by < call.earliest for each in barriers)
             most += not lost and not any(end.op == "release" and end.end < call.start for end in others)
-        calls = [call for _, call in batch]
-        yield verdict(least <= calls[0].released <= most, f"it should count {least} to {most}", *calls)
+        calls = [own for _, own in batch]
+        yield verdict(least <= call.released <= most, f"it should count {least} to {most}", *calls)
 
 
 @promise

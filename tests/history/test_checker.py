@@ -1608,6 +1608,13 @@ def leaves_a_claim_uncounted(s, bad):
 
 
 @story("batches-count-releases")
+def miscounts_and_dies_while_it_records_that(s, bad):
+    release_together(s, [s.a.claim(block) for block in (1, 2, 3, 4)], 4 - bad)
+    for field in ("end", "value", "released"):
+        del s.a.records[-1][field]
+
+
+@story("batches-count-releases")
 def counts_a_fenced_claim(s, bad):
     lost = [s.a.claim(1), s.a.claim(2)]
     s.order("fence")
