@@ -7,7 +7,7 @@ import pytest
 
 import tenure
 from harness import is_kept, kept_claim, run, wait_until
-from releases import build, programs_of
+from releases import V0_4, build, programs_of
 
 BLOCKS = 512  # of each device
 
@@ -84,7 +84,7 @@ def test_a_host_is_watched_on_a_device_where_its_agent_rested(configure):
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_pool_outgrows_the_previous_release_only_once_none_of_its_programs_runs(configure, tmp_path):
-    previous = build()
+    previous = build(V0_4)
     cluster = configured(configure, 16).up()
     kept = kept_claim(cluster.connect(0))
     with programs_of(previous):
@@ -116,7 +116,7 @@ def test_a_pool_outgrows_the_previous_release_only_once_none_of_its_programs_run
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)
 def test_a_pool_does_not_outgrow_an_old_worker_that_was_paused_while_its_devices_restarted(configure):
-    previous = build()
+    previous = build(V0_4)
     cluster = configured(configure, 16, transport="tcp").start()
     with programs_of(previous):
         old = cluster.spawn_worker(1)

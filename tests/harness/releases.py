@@ -8,9 +8,11 @@ import pytest
 import harness
 from harness import ROOT, run
 
+V0_4, PREVIOUS = "c1818ccc", "ab55d306"
 
-def build(*release):
-    done = run(ROOT / "scripts" / "build-previous", *release, check=False, timeout=None)
+
+def build(release):
+    done = run(ROOT / "scripts" / "build-previous", release, check=False, timeout=None)
     if done.returncode == 3:
         pytest.skip("this copy has no git history to build the previous release from")
     assert done.returncode == 0, done.stderr[-4000:]

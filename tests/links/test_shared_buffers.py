@@ -16,7 +16,7 @@ import pytest
 import tenure
 from faults import paused, when_granted
 from harness import BLOCK, wait_until, watch
-from releases import build, programs_of
+from releases import V0_4, build, programs_of
 from snapshots import lost_past
 
 BLOCKS = 8
@@ -298,7 +298,7 @@ def test_a_write_from_the_lost_past_is_noticed(pool):
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build the previous release
 def test_a_buffer_is_ordinary_memory_to_a_device_of_the_previous_release(configure):
-    with programs_of(build()):
+    with programs_of(build(V0_4)):
         cluster = configure().start()
     worker = cluster.connect(0)
     claim, buffer = worker.claim(BLOCKS), worker.buffer(SIZE)

@@ -9,10 +9,11 @@ import tenure
 from clocks import WallClock
 from faults import dead, paused
 from harness import BLOCK, TENURE, is_kept, kept_claim, run, wait_until, watch
-from releases import build, programs_of
+from releases import PREVIOUS, V0_4, build, programs_of
 from supervised import end_supervisor
 
 pytestmark = pytest.mark.release_only
+from_either = pytest.mark.parametrize("release", [PREVIOUS, V0_4])
 
 # Whole blocks, an unaligned write across blocks, a few bytes, and nothing at all.
 WRITES = [(0, 2 * BLOCK), (BLOCK - 1000, 70_001), (4097, 5), (0, 0)]
@@ -50,8 +51,9 @@ def claim_all(worker):
 
 @pytest.mark.timeout(1800)  # the first to run may have to build the previous release
 @pytest.mark.parametrize("order", ["devices before agents", "agents before devices"])
-def test_an_upgrade_loses_nothing(configure, transport, order):
-    previous, clock = build(), WallClock()
+@from_either
+def test_an_upgrade_loses_nothing(configure, transport, order, release):
+    previous, clock = build(release), WallClock()
     with programs_of(previous):
         cluster = configure(hosts=3, devices=2, managers=2, transport=transport).start()
         cluster.tenure("quota", 2, "64MiB")
@@ -107,7 +109,7 @@ def test_either_release_sweeps_the_others_device_over_an_encrypted_link(configur
     config = cluster.dir / "cluster.toml"
     config.write_text("encrypt_loopback = true\n" + config.read_text())
     for daemon in getattr(cluster, old):
-        daemon.argv[0] = build() / "bin" / "tenure"
+        daemon.argv[0] = build(V0_4) / "bin" / "tenure"
     cluster.start()
     workers = [cluster.spawn_worker(head) for head in (0, 0, 1)]
     claims = [worker.claim(2000) for worker in workers]
@@ -121,7 +123,7 @@ def test_either_release_sweeps_the_others_device_over_an_encrypted_link(configur
 
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
-    old = build()
+    old = build(V0_4)
     cluster = configure(size="64MiB")
     cluster.devices[0].argv[0] = old / "bin" / "tenure"
     cluster.start()
@@ -138,7 +140,7 @@ def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_for_no_other(configure):
     cluster = configure().start()
-    with programs_of(build()):
+    with programs_of(build(V0_4)):
         late, bystander = cluster.spawn_worker(1), cluster.spawn_worker(1)
     fabric = tenure.Fabric(cluster.dir)
     cluster.connect(0).claim(4).give(1, "kv")
@@ -158,7 +160,7 @@ def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_fo
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstanding(configure):
     cluster = configure().start()
-    with programs_of(build()):
+    with programs_of(build(V0_4)):
         holder = cluster.spawn_worker(1)
     giver, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
     giver.claim(4).give(1, "kv")
@@ -174,7 +176,11 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(
     "release",
-    ["c1818ccc", *(pytest.param(old, marks=pytest.mark.long) for old in ("ce9eb04", "6871616", "a4be0d3"))],
+    [
+        PREVIOUS,
+        V0_4,
+        *(pytest.param(old, marks=pytest.mark.long) for old in ("ce9eb04", "6871616", "a4be0d3")),
+    ],
 )
 def test_what_a_release_stored_opens(configure, release, tmp_path):
     """Its cluster.toml, keys, memory, log and policy, with no daemon or worker of its own left running."""
@@ -225,8 +231,9 @@ def test_what_a_release_stored_opens(configure, release, tmp_path):
 
 
 @pytest.mark.timeout(1800)
-def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure):
-    with programs_of(build()):
+@from_either
+def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure, release):
+    with programs_of(build(release)):
         cluster = configure().up()
     claim = kept_claim(cluster.connect(0))
     for number in (signal.SIGKILL, signal.SIGTERM):
@@ -237,7 +244,7 @@ def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure)
 
 @pytest.mark.timeout(1800)
 def test_an_upgrade_spares_a_replaced_host_and_so_does_an_attempt_to_go_back(configure):
-    with programs_of(build()):
+    with programs_of(build(V0_4)):
         cluster = configure().start()
         device, old_program = cluster.devices[0], cluster.devices[0].argv[0]
         cluster.tenure("silence", "--suspend", "1h")
@@ -257,8 +264,9 @@ def test_an_upgrade_spares_a_replaced_host_and_so_does_an_attempt_to_go_back(con
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize("managers", [1, 2, 3])
 @pytest.mark.parametrize("order", ["managers devices agents", "devices managers agents"])
-def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, managers, order):
-    with programs_of(build()):
+@from_either
+def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, managers, order, release):
+    with programs_of(build(release)):
         cluster = configure(hosts=3, devices=2, managers=managers).start()
         cluster.tenure("ban", 1, "--timeout", "60s")
         with dead(cluster.devices[1]):  # so that the counters leap

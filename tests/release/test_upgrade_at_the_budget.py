@@ -3,7 +3,7 @@
 import pytest
 
 from harness import BLOCK, TENURE, wait_until
-from releases import build, programs_of
+from releases import V0_4, build, programs_of
 
 pytestmark = pytest.mark.release_only
 
@@ -35,7 +35,7 @@ def inserts(worker, count):
 
 @pytest.mark.timeout(1800)  # it may have to build the previous release
 def test_a_pool_at_its_budget_keeps_every_claim_and_byte_and_goes_on_storing(configure, transport):
-    with programs_of(build()):
+    with programs_of(build(V0_4)):
         cluster = configure(hosts=3, size="64GiB", managers=2, transport=transport)
         cluster.set_config("device", 0, memory_budget=BACKED * BLOCK)
         holder, old = (cluster.start().spawn_worker(0), cluster.spawn_worker(1))

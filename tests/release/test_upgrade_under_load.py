@@ -10,7 +10,7 @@ import tenure
 from harness import TENURE, wait_until
 from keepers import restart_keeper
 from lasting_load import value_of
-from releases import build, programs_of
+from releases import PREVIOUS, build, programs_of
 from supervised import end_supervisor
 
 pytestmark = [pytest.mark.release_only, pytest.mark.long, pytest.mark.timeout(1800)]
@@ -67,7 +67,7 @@ def grants_in(log, head):
 )
 def test_a_busy_pool_loses_no_claim_byte_value_ban_or_record(configure, monkeypatch, link, restart, managers):
     monkeypatch.delenv("TENURE_OVERCOMMIT")
-    with programs_of(build()):
+    with programs_of(build(PREVIOUS)):
         transport = "shm" if link == "shm" else "tcp"
         cluster = configure(hosts=BUSY + 1, size="8TiB", devices=2, managers=managers, transport=transport)
         config = cluster.dir / "cluster.toml"

@@ -11,7 +11,7 @@ import pytest
 from evicting import Evicting
 from faults import Unrefused, paused
 from harness import BLOCK, wait_until
-from releases import build
+from releases import V0_4, build
 
 import tenure  # isort: skip
 
@@ -123,7 +123,7 @@ def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
 def test_on_devices_of_the_previous_release_a_cache_within_its_quota_renews(configure):
     cluster = configure(hosts=1, size="6GiB", devices=3)
     for device in cluster.devices:
-        device.argv[0] = build() / "bin" / "tenure"
+        device.argv[0] = build(V0_4) / "bin" / "tenure"
     worker = cluster.start().connect(0)
     cache = Evicting(worker, [worker.claim(512)])
     cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")
