@@ -6,6 +6,7 @@ JOBS ?= $(shell nproc)
 PYTHON ?= /usr/bin/python3
 PYTEST_ARGS ?=
 FUZZ_SECONDS ?= 20
+TIMES ?= 20
 
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 export CCACHE_BASEDIR := $(CURDIR)
@@ -29,7 +30,7 @@ run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','
 newest_python = "$(CURDIR)/.tools/python/bin/python"
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
-.PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
+.PHONY: all everything configure test test-unit test-cluster test-stalled test-long soak demo fuzz lint lint-quick tidy \
 	each-flavor previous newest-python format package wheel clean help
 
 all: configure ## Build the programs into build/bin, and the Python package into build/python
@@ -53,11 +54,14 @@ test-unit: each-flavor ## Only the unit tests, the model and the simulation
 test-cluster: each-flavor previous ## Only the tests on real processes
 	$(run_tests) --only cluster
 
+test-stalled: each-flavor previous ## Repeat the tests in FILES, TIMES times, with threads held up at random
+	$(run_tests) --only cluster --stalled $(TIMES) --files $(FILES)
+
 each-flavor:
 	for flavor in $(FLAVORS); do $(MAKE) --no-print-directory everything FLAVOR=$$flavor || exit; done
 
-previous: ## Build the previous release for the upgrade tests, if git has it
-	scripts/build-previous || [ $$? = 3 ]
+previous: ## Build the last two releases for the upgrade tests, if git has them
+	scripts/build-previous && scripts/build-previous c1818ccc || [ $$? = 3 ]
 
 test-long: everything ## The long forms of the model, the simulation and the fault tests
 	scripts/setup model

@@ -10,7 +10,7 @@
 | The release build, with threads held up for at most 250 ms | 6,214, of a run that was nearly over | 15, in 6 tests | 5 |
 | The same, for at most 1 s | 3,731, likewise | 28, in 18 tests | 5 |
 
-[`stall.py`](hunting-chance-failures/stall.py) does the holding. pytest starts it, and it picks a process of that test's private network, stops all or some of its threads by `ptrace`, and lets them go. Signals would not do, since the tests pause processes themselves.
+[`stalls.py`](../tests/harness/stalls.py) does the holding. pytest starts it, and it picks a process of that test's private network, stops all or some of its threads by `ptrace`, and lets them go. Signals would not do, since the tests pause processes themselves.
 
 Two other ways were tried:
 

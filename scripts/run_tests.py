@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the tests of one or more builds. `make test` calls it.
 
-Tests on real processes have deadlines. So whatever keeps cores busy comes first, and each batch of them
-waits for a core of its own.
+Tests on real processes have deadlines. So each batch has cores of its own, and those with the shortest
+deadlines come last, when the machine is quiet.
 """
 
 import argparse
@@ -18,13 +18,17 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 LOGS = ROOT / "build" / "test-logs"
+FAILURES = ROOT / "build" / "failed-tests"  # whose logs outlast later runs
 BATCH = 12  # tests for each start of pytest
+BATCH_CORES, QUIET_CORES = 2, 4
 ROUTINE = re.compile(r"^\[\d+/\d+\]|^ +Start +\d+:| Passed +[\d.]+ sec$")
 CAUSE = re.compile(
     r"^(FAILED|ERROR|E  |seed \d+:)|\((Failed|Timeout|SEGFAULT|Subprocess aborted)\)$|: Failure$|BROKEN"
@@ -48,8 +52,14 @@ class Result:
         return collections.Counter({kind: int(count) for count, kind in said})
 
 
-def run(name: str, command: list[str]) -> Result:
-    """Linux shares the cores among sessions, and each daemon of a test has its own. So does each run."""
+@dataclass
+class Job:
+    cores: int
+    run: Callable[[list[int]], Result]
+
+
+def run(name: str, cores: list[int], command: list[str]) -> Result:
+    command = ["taskset", "-c", ",".join(map(str, cores)), *command]
     log = LOGS / f"{name}.log"
     with log.open("w") as output:
         process = subprocess.Popen(
@@ -60,23 +70,25 @@ def run(name: str, command: list[str]) -> Result:
     sessions.remove(process.pid)
     lines = [line for line in log.read_text(errors="replace").splitlines() if not ROUTINE.search(line)]
     if status != 0:
+        FAILURES.mkdir(exist_ok=True)
+        shutil.copy(log, FAILURES / f"{time.strftime('%Y%m%d-%H%M%S')}-{log.name}")
         print(
             f"=== {name} exited with {status}: {shlex.join(command)}\n" + "\n".join(lines[-300:]), flush=True
         )
     return Result(name, status == 0, lines)
 
 
-def run_ctest(flavor: str, cores: int) -> Result:
+def run_ctest(flavor: str, cores: list[int]) -> Result:
     build = "build" if flavor == "release" else f"build-{flavor}"
-    options = ["-j", str(cores), "--output-on-failure", "--no-tests=error", "--label-exclude", "long"]
-    return run(f"{flavor}-unit", ["ctest", "--test-dir", build, *options])
+    options = ["-j", str(len(cores)), "--output-on-failure", "--no-tests=error", "--label-exclude", "long"]
+    return run(f"{flavor}-unit", cores, ["ctest", "--test-dir", build, *options])
 
 
-def run_pytest(name: str, flavor: str, arguments: list[str]) -> Result:
+def run_pytest(name: str, flavor: str, arguments: list[str], cores: list[int]) -> Result:
     # By default pytest keeps only its last three runs' folders, and a failure's evidence would go.
     folder = tempfile.mkdtemp(prefix="pytest-")
     options = [f"--basetemp={folder}", "--durations=3"]
-    result = run(name, ["scripts/pytest", flavor, *options, *arguments])
+    result = run(name, cores, ["scripts/pytest", flavor, *options, *arguments])
     if result.passed:
         shutil.rmtree(folder, ignore_errors=True)
     return result
@@ -91,15 +103,51 @@ def collect(flavor: str, marks: str, arguments: list[str]) -> list[str]:
     return re.findall(r"(?m)^tests/\S+\.py::.*", done.stdout)
 
 
-def deal(flavors: list[str], arguments: list[str]) -> list[tuple[str, str, list[str]]]:
-    """Heavy tests are neighbours, and should be neither in one batch nor under way together."""
-    batches = []
-    for flavor in flavors:
-        tests = collect(flavor, "not compiles", arguments)
-        count = -(-len(tests) // BATCH)
-        batches += [(f"{flavor}-{each}", flavor, arguments + tests[each::count]) for each in range(count)]
-    random.Random(0).shuffle(batches)
-    return batches
+def deal(options: argparse.Namespace, kind: str, marks: str, cores: int, size: int) -> list[Job]:
+    """Long tests are neighbours, and should not be in one batch."""
+    jobs = []
+    for flavor in options.flavors:
+        tests = collect(flavor, marks, options.pytest + options.files)
+        count = -(-len(tests) // size)
+        for number in range(count * (options.stalled or 1)):
+            name = f"{flavor}-{kind}{number}"
+            stalls = [f"--stalls={name}"] if options.stalled else []
+            arguments = [*options.pytest, *stalls, *tests[number % count :: count]]
+            jobs.append(Job(cores, partial(run_pytest, name, flavor, arguments)))
+    random.Random(0).shuffle(jobs)
+    return jobs
+
+
+def plan(options: argparse.Namespace, cores: int) -> tuple[list[Job], list[Job]]:
+    """The main phase, longest first, and the quiet one."""
+    jobs = []
+    share = max(BATCH_CORES, cores // len(options.flavors))
+    if options.only != "cluster":
+        jobs += [Job(share, partial(run_ctest, flavor)) for flavor in options.flavors]
+    if options.only == "unit":
+        return jobs, []
+    jobs += deal(options, "compiles-", "compiles", share, sys.maxsize)
+    jobs += deal(options, "", "not compiles and not quiet", BATCH_CORES, BATCH)
+    return jobs, deal(options, "quiet-", "quiet", QUIET_CORES, 1)
+
+
+def run_all(queue: ThreadPoolExecutor, jobs: list[Job], cores: list[int]) -> list[Result]:
+    """In order, each as soon as its cores are free."""
+    free, waiting = list(cores), collections.deque(jobs)
+    running: dict[Future[Result], list[int]] = {}
+    results = []
+    began = told = time.monotonic()
+    while waiting or running:
+        while waiting and (needed := min(waiting[0].cores, len(cores))) <= len(free):
+            own, free = free[:needed], free[needed:]
+            running[queue.submit(waiting.popleft().run, own)] = own
+        for job in wait(running, return_when=FIRST_COMPLETED).done:
+            free += running.pop(job)
+            results.append(job.result())
+        if (now := time.monotonic()) > told + 60:
+            print(f"After {now - began:.0f} s, {len(results)} of {len(jobs)} runs are done.", flush=True)
+            told = now
+    return results
 
 
 def report(results: list[Result]) -> bool:
@@ -120,6 +168,8 @@ def main() -> None:
     parser.add_argument("--only", choices=["unit", "cluster"])
     parser.add_argument("--cores", type=int, help="use at most so many")
     parser.add_argument("--pytest", type=shlex.split, default=[], help="more options for pytest")
+    parser.add_argument("--files", nargs="+", default=[], help="only pytest's tests in these")
+    parser.add_argument("--stalled", type=int, help="run those so many times, with threads held up at random")
     options = parser.parse_args()
 
     cores = sorted(os.sched_getaffinity(0))[: options.cores]
@@ -127,33 +177,15 @@ def main() -> None:
     shutil.rmtree(LOGS, ignore_errors=True)
     LOGS.mkdir(parents=True)
 
-    began = time.monotonic()
-    queue = ThreadPoolExecutor(max(2, len(cores)))
-    busy: dict[Future[Result], int] = {}  # with the cores that each keeps busy
-    batches = []
+    queue = ThreadPoolExecutor(len(cores))
     try:
-        if options.only != "cluster":
-            # Twice an even share, since some builds end early.
-            share = len(cores) * 2 // max(2, len(options.flavors)) or 1
-            busy |= {queue.submit(run_ctest, flavor, share): share for flavor in options.flavors}
-        if options.only != "unit":
-            if "release" in options.flavors and (tests := collect("release", "compiles", options.pytest)):
-                busy[queue.submit(run_pytest, "compiles", "release", options.pytest + tests)] = len(cores)
-            batches = deal(options.flavors, options.pytest)
-        for job, needed in busy.items():
-            for _ in range(needed - 1):
-                queue.submit(job.result)  # which keeps a batch off that core
-        jobs = [*busy, *(queue.submit(run_pytest, *batch) for batch in batches)]
-        while left := [job for job in jobs if not job.done()]:
-            took = time.monotonic() - began
-            print(f"After {took:.0f} s, {len(left)} of {len(jobs)} runs are left.", flush=True)
-            wait(left, timeout=60)
+        results = [result for jobs in plan(options, len(cores)) for result in run_all(queue, jobs, cores)]
     finally:
         queue.shutdown(wait=False, cancel_futures=True)
         for session in list(sessions):  # which Ctrl-C did not reach
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(session, signal.SIGINT)
-    sys.exit(not report([job.result() for job in jobs]))
+    sys.exit(not report(results))
 
 
 if __name__ == "__main__":

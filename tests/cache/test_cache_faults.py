@@ -300,6 +300,7 @@ while not os.path.exists({stop!r}):
 """
 
 
+@pytest.mark.quiet
 def test_no_wrong_byte_under_churn_and_every_fault(configure, open_cache, transport, tmp_path):
     cluster = configure(hosts=1, size="16MiB", transport=transport).start()
     cache = open_cache(cluster)

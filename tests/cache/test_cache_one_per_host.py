@@ -52,6 +52,7 @@ def test_an_index_whose_file_was_removed_serves_nothing(one_cluster, open_cache)
         kill(keeper)
 
 
+@pytest.mark.quiet
 def test_a_user_that_never_had_an_answer_follows_the_next_keeper(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     pause(keeper := cache.stats().keeper_pid)
@@ -163,6 +164,7 @@ signal.signal(signal.SIGALRM, handler)
     assert user.finish()
 
 
+@pytest.mark.quiet
 def test_closing_waits_for_no_keeper_and_opens_and_closes_reach_it_later(one_cluster, open_cache, caplog):
     cache = open_cache(one_cluster, namespace="other")
     large = [open_cache(one_cluster, namespace=str(name), capacity=2 * BLOCK) for name in range(50)]
@@ -212,6 +214,7 @@ cache.delete("deleted")
 
 @forks
 @pytest.mark.release_only
+@pytest.mark.quiet
 def test_a_forked_childs_first_call_keeps_to_its_timeout(one_cluster, open_cache):
     open_cache(one_cluster)
     user = spawn_user(one_cluster, timeout=0.1)

@@ -125,16 +125,19 @@ def name(shape):
 
 
 @pytest.mark.parametrize("shape", QUICK, ids=name)
+@pytest.mark.quiet
 def test_a_short_history_keeps_every_promise(configure, tmp_path, shape):
     assert exercise(configure, tmp_path / "history", shape, 20, QUICK_TOPICS).isdisjoint(ALWAYS_EXERCISED)
 
 
+@pytest.mark.quiet
 def test_a_short_history_of_inserts_and_copies_keeps_every_promise(configure, tmp_path):
     how = {"make": insert_scenarios.InsertStage, "play": insert_scenarios.play_briefly}
     missed = exercise(configure, tmp_path / "history", ("tcp", 2, "2GiB", 19), 0, QUICK_TOPICS, **how)
     assert missed.isdisjoint([*ALWAYS_EXERCISED, "victims-die-at-once", "renewed-blocks-are-blank"])
 
 
+@pytest.mark.quiet
 def test_a_short_history_of_managers_that_forget_keeps_every_promise(configure, tmp_path):
     how = {"play": quorum_deck.play, "managers": 3}
     missed = exercise(configure, tmp_path / "history", ("tcp", 1, "384MiB", 18), 20, QUICK_TOPICS, **how)

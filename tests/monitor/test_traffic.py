@@ -36,6 +36,7 @@ def test_bytes_are_counted_by_host_and_device_and_outlive_their_worker(configure
         expect(manager, size, "data_bytes", op=op)
 
 
+@pytest.mark.quiet
 def test_refusals_as_busy_are_counted_by_host_and_device(configure):
     cluster = configure().start()
     agent = wait_ready(address(cluster, "host"))

@@ -50,6 +50,7 @@ def test_each_item_has_its_own_outcome(configure):
     assert claims[0].held_blocks == []
 
 
+@pytest.mark.quiet
 def test_a_list_that_is_refused_as_busy_has_sent_none_of_its_buffers(configure):
     worker = configure(size="8GiB").start().connect()
     page = b"x" * BLOCK

@@ -56,6 +56,7 @@ def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(da
     assert held.release()
 
 
+@pytest.mark.quiet
 def test_with_a_manager_it_is_granted_within_half_a_second_below_a_share_and_six_above(configure):
     cluster = configure().start()
     workers = [cluster.connect(index % 2) for index in range(6)]
