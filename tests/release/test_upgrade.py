@@ -272,7 +272,7 @@ def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, m
         with dead(cluster.devices[1]):  # so that the counters leap
             cluster.devices[1].wipe_memory()
         cluster.wait_attached(0)
-        if managers > 1:
+        if managers > (1 if release == V0_4 else 2):  # which a ban can do without
             cluster.managers[-1].kill()  # so that its disk lacks a ban
         cluster.tenure("ban", 2, "--timeout", "60s")
         written = write_claims(cluster.spawn_worker(0))
