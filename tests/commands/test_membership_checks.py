@@ -159,7 +159,7 @@ def started(folder, *arguments):
 def test_a_removal_spares_a_claim_that_another_folders_command_would_let_in(tapped, tmp_path):
     cluster, tap = tapped()
     worker, other = cluster.connect(1), elsewhere(cluster, tmp_path / "other", "managers.key")
-    first_floor = struct.pack("<QQ", 0, 1)
+    first_floor = struct.pack("<QQ", 0, 1 << 16)
     revocation = Trap(lambda link, frame: link.role == "manager" and frame[16:] == first_floor, 0, 0)
     tap.traps.append(revocation)
     with started(cluster.dir, "host", "remove", "1") as removal:
