@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "core/protocol/grace.h"
+
 namespace tenure::control {
 namespace {
 
@@ -10,8 +12,6 @@ constexpr unsigned kMostRounds = 20;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
 constexpr Duration kLeastPatience = 1s;
-// No more than an agent's, or a fence would get through where a healthy host's handshake cannot.
-constexpr Duration kMostPatience = 2s;
 // Lost memory may have had orders to fence that only an absent disk has now. New memory counts on from so far
 // above all that is known, and takes what lies below for older than its hosts.
 constexpr uint32_t kBirthGap = 256;
@@ -456,7 +456,7 @@ ManagerPort::ManagerPort(Runtime& runtime, const Site& where, const Credential& 
 // Only an answer buys a channel more patience, so a new one must begin with enough for its first.
 Channel ManagerPort::pinned(DeviceId id, Purpose purpose) const {
   return {reader.runtime(), site.tcp(), credential(id, purpose),
-          std::clamp(2 * lag, kLeastPatience, kMostPatience)};
+          std::clamp(2 * lag, kLeastPatience, kAgentPatience)};
 }
 
 Credential ManagerPort::credential(DeviceId id, Purpose purpose) const {

@@ -55,6 +55,8 @@ class TestPool : public Runtime {
   std::array<Duration, kMaxDevices> lag{};  // on top of that
   Duration spacing{};                       // the least time between two requests of one link
   Duration per_byte{};                      // of a request, on top of that
+  Duration per_dial{};                      // dials take turns, those that were given up too
+  uint64_t dials = 0;
   uint64_t bytes_loaded = 0;
   Features features = kOwnFeatures;  // of the links that open from now on
   // Asked after each request has run. True: its link passes nothing more.
@@ -66,6 +68,9 @@ class TestPool : public Runtime {
     TestLink(TestPool& pool, size_t device, const Identity& identity, Observer& observer)
         : pool_(pool), device_(device), observer_(observer) {
       pool_.links_.push_back(this);
+      ++pool_.dials;
+      if (pool_.per_dial > 0s)
+        last_due_ = pool_.line_ends_ = std::max(pool_.line_ends_, pool_.now()) + pool_.per_dial;
       later([this, identity](device::Rig& rig) {
         const device::Admission admission = rig.admit(identity, pool_.device_time());
         if (admission.status != Status::kOk) return observer_.on_close(admission.status, admission.cause);
@@ -93,6 +98,7 @@ class TestPool : public Runtime {
       });
     }
     Features features() const override { return pool_.features; }
+    bool is_in_line() const override { return !broken_ && !pool_.down[device_]; }
     uint64_t progress() const override {
       return pool_.now() < sent_at_ ? pool_.now().time_since_epoch().count() : 0;
     }
@@ -124,6 +130,7 @@ class TestPool : public Runtime {
 
   std::vector<TestLink*> links_;
   Instant now_{};
+  Instant line_ends_{};
   uint64_t random_ = 1;
 };
 

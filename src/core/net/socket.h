@@ -59,6 +59,10 @@ uint16_t port_of(const Fd& listener);
 Fd connect_tcp(const SocketAddress& address);
 // The bytes that it has taken, and that the peer has yet to acknowledge.
 size_t unacknowledged(const Fd& socket);
+// Whether a TCP peer's kernel has acknowledged all that it has room for.
+bool is_all_taken(const Fd& socket);
+// Whether the peer has closed, whatever is still to be read.
+bool has_hung_up(const Fd& socket);
 // Otherwise the kernel goes on sending them after the close.
 void reset_on_close(const Fd& socket);
 // Whether what is sent on this connected socket stays on loopback or in a Unix socket.

@@ -10,4 +10,8 @@ inline constexpr Duration kGrace = 60s;
 // How much of that is asked of a device at a time, when workers stand in.
 inline constexpr Duration kGraceStep = 5s;
 
+// How long an agent waits for a step of a handshake, at least. A manager waits no longer, or its fence would
+// get through where a healthy host's beat cannot.
+inline constexpr Duration kAgentPatience = 2s;
+
 }  // namespace tenure

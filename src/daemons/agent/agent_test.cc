@@ -1,6 +1,5 @@
 #include "daemons/agent/agent.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -17,7 +16,7 @@ namespace tenure::agent {
 namespace {
 
 struct Host : AgentEnvironment {
-  explicit Host(control::TestPool& on) : pool(on) { start(); }
+  explicit Host(control::TestPool& on, Head at = {}) : pool(on), head(at) { start(); }
 
   bool save(const State& state) override {
     ++saves;
@@ -33,7 +32,9 @@ struct Host : AgentEnvironment {
     if (!paused.contains(use)) pings.push_back(pool.after(0s, [this, use] { agent->hear_from(use); }));
   }
 
-  void start() { agent.emplace(pool, AgentOptions{.key = key, .devices = pool.sites}, *this, saved); }
+  void start() {
+    agent.emplace(pool, AgentOptions{.head = head, .key = key, .devices = pool.sites}, *this, saved);
+  }
   Agent::Admission join(uint64_t use) {
     living.insert(Use{use});
     const Agent::Admission admission = agent->join({Use{use}, "worker"});
@@ -46,6 +47,7 @@ struct Host : AgentEnvironment {
   }
 
   control::TestPool& pool;
+  const Head head;
   State saved;
   Key key{};
   bool full = false;
@@ -113,23 +115,14 @@ TEST_F(AgentTest, AnIdleAgentLooksAroundWhenItBeats) {
   EXPECT_LE(trips.size(), 256 + 16);
 }
 
-struct CountingPool : control::TestPool {
-  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
-                             Link::Observer& observer) override {
-    ++dials;
-    return TestPool::dial(endpoint, credential, observer);
-  }
-  int dials = 0;
-};
-
 TEST(AgentOnASlowPath, KeepsItsLinksAndItsPaceOfBeats) {
-  CountingPool pool;
+  control::TestPool pool;
   const device::Rig& rig = pool.add(1100);
   const Host host(pool);
   pool.pass(1s);
   pool.round_trip = 700ms;
   pool.pass(5s);
-  const int dials = pool.dials;
+  const uint64_t dials = pool.dials;
   for (int look = 0; look < 40; ++look) {
     const uint64_t beat = rig.record(0).beat;
     pool.pass(300ms);
@@ -138,9 +131,8 @@ TEST(AgentOnASlowPath, KeepsItsLinksAndItsPaceOfBeats) {
   EXPECT_EQ(pool.dials, dials);
 }
 
-// A known issue. Only an answer buys patience, so it gives up every handshake, and adds to the device's line.
-TEST(AgentOnASlowPath, ExpectedToFailBeatsAgainThoughHandshakesTakeOverTwoSeconds) {
-  CountingPool pool;
+TEST(AgentOnASlowPath, BeatsAgainThoughHandshakesTakeOverTwoSeconds) {
+  control::TestPool pool;
   const device::Rig& rig = pool.add(1100);
   const Host host(pool);
   pool.pass(1s);
@@ -148,7 +140,58 @@ TEST(AgentOnASlowPath, ExpectedToFailBeatsAgainThoughHandshakesTakeOverTwoSecond
   pool.reset_links();
   const uint64_t beat = rig.record(0).beat;
   pool.pass(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rig.record(0).beat, beat), "");
+  EXPECT_NE(rig.record(0).beat, beat);
+}
+
+// Its device takes 25 new connections a second.
+class Crowd : public testing::Test {
+ protected:
+  void start(uint16_t count) {
+    pool.per_dial = 40ms;
+    for (uint16_t head = 0; head < count; ++head) hosts.emplace_back(pool, Head{head});
+  }
+  // Nobody may come near the silence timeout, and the dialling must end.
+  void expect_to_settle(Duration within) {
+    std::map<size_t, std::pair<uint64_t, Instant>> heard;
+    Duration longest{};
+    for (const Instant end = pool.now() + within; pool.now() < end; pool.pass(100ms)) {
+      for (size_t head = 0; head < hosts.size(); ++head) {
+        const HeadRecord record = rig.record(head);
+        if (!record.tenancy.is_live()) continue;
+        if (!heard.contains(head) || heard[head].first != record.beat)
+          heard[head] = {record.beat, pool.now()};
+        longest = std::max(longest, pool.now() - heard[head].second);
+      }
+    }
+    EXPECT_EQ(heard.size(), hosts.size());
+    EXPECT_LT(longest / 1ms, 2500);
+    const uint64_t dials = pool.dials;
+    pool.pass(9s);
+    EXPECT_EQ(pool.dials, dials);
+  }
+
+  control::TestPool pool;
+  device::Rig& rig = pool.add(1100);
+  std::deque<Host> hosts;
+};
+
+TEST_F(Crowd, StartsTogether) {
+  start(64);
+  expect_to_settle(60s);
+}
+
+TEST_F(Crowd, RestartsTogether) {
+  start(20);
+  pool.pass(20s);
+  for (Host& host : hosts) host.start();
+  expect_to_settle(20s);
+}
+
+TEST_F(Crowd, LosesAllItsLinksTogether) {
+  start(20);
+  pool.pass(20s);
+  pool.reset_links();
+  expect_to_settle(20s);
 }
 
 TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {
@@ -638,6 +681,14 @@ TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
   tending = {};
   pool.pass(6s);
   EXPECT_EQ(far.record(1).stale, 0);
+}
+
+TEST_F(RestingAgent, PassesOnANewCapacity) {
+  let_managers_answer(2);
+  far.device->set_memory_budget(24 * kBlockBytes, false);
+  far.device->tend_capacity(device::kStart);
+  pool.pass(3s);
+  EXPECT_EQ(host.ticket(1, 1).unbacked, 40);
 }
 
 TEST_F(RestingAgent, SavesAJoinOnceForAllDevices) {

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kLongestRetry = 100ms;
-constexpr Duration kPatience = 2s;
 // A rival that was seen to beat counts for this long on a device that does not answer. Otherwise each break
 // of that link would let this agent attach elsewhere, only to give way again.
 constexpr Duration kRivalMemory = 30s;
@@ -112,8 +111,9 @@ Task<> DeviceAgent::run() {
     set_obstacle(Status::kOk);
     has_attached_ = true;
     is_astray_ = false;
-    keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, credential(look.device, incarnation),
-                                                  look.record, look.record.nonce == earlier_nonce);
+    commands_for(look.device, incarnation);
+    keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, std::move(commands_), look.record,
+                                                  look.record.nonce == earlier_nonce);
     const Reply last = co_await keeper_->beat();
     keeper_.reset();
     cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost : last.cause;
@@ -126,13 +126,16 @@ Task<> DeviceAgent::run() {
 }
 
 Task<DeviceAgent::Look> DeviceAgent::attach() {
-  Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
+  Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kAgentPatience);
   Channel hasty(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kBeatPatience);
   for (Channel* channel : {&patient, &hasty}) channel->keep(context_.milestones.at(raw(index_)));
   Task<> meanwhile;
   if (const Attachment& last = context_.state.attachments.at(index_);
       last.served && last.site && last.site->tcp() != site_.tcp()) {
     meanwhile = beat_at(*last.site, last).in_background();
+  } else if (last.nonce != 0 && !has_attached_) {
+    // Its silence is being counted, so it has no time to go through the device's line twice.
+    commands_for(last.device, last.incarnation).connect();
   }
   for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, kLongestRetry)) {
     const Look look = co_await try_to_attach(patient, hasty);
@@ -227,7 +230,9 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   const std::optional<Attach> request = prepare(look, reply.now.time_since_epoch().count());
   if (!request) co_return Look{kUnsaved};
   if (obstacle_ == Status::kBanned) set_obstacle(Status::kOk);
-  const Reply answer = co_await channel.call(Op::kAttach, bytes_of(*request));
+  // Silence counts from the attach, so that goes over a link which can then beat.
+  const Reply answer =
+      co_await commands_for(look.device, request->expect.number() + 1).call(Op::kAttach, bytes_of(*request));
   // The attach would have fenced its predecessor, which is gone even if this one must wait for a sweep.
   if (answer.status == Status::kUnswept && look.record.tenancy.is_live()) {
     const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
@@ -235,6 +240,13 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
     co_await channel.call(Op::kFence, bytes_of(fence));
   }
   co_return Look{answer.ok() ? Status::kMismatch : answer.status};
+}
+
+Channel& DeviceAgent::commands_for(DeviceId device, Incarnation incarnation) {
+  const Credential wanted = credential(device, incarnation);
+  if (!commands_ || commands_->identity() != wanted.identity)
+    commands_ = std::make_unique<Channel>(context_.runtime, site_.tcp(), wanted, kAgentPatience);
+  return *commands_;
 }
 
 // Returns for how long it has been silent, counting only the time in which the device answered.

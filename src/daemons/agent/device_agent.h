@@ -29,6 +29,7 @@ class DeviceAgent {
   Task<Look> attach();
   Task<> beat_at(control::Site site, Attachment attachment);
   Task<Look> try_to_attach(Channel& patient, Channel& hasty);
+  Channel& commands_for(DeviceId device, Incarnation incarnation);
   Duration watch_rival(const HeadRecord& record);
   std::optional<Attach> prepare(const Look& look, uint64_t salt);
   void set_obstacle(Status obstacle);
@@ -42,6 +43,7 @@ class DeviceAgent {
   Status obstacle_ = Status::kOk;
   std::string_view trouble_;  // its cause, if that is on this side of the link
   FenceCause cause_ = FenceCause::kNone;
+  std::unique_ptr<Channel> commands_;  // of the incarnation to come, whose keeper takes it over
   std::unique_ptr<IncarnationKeeper> keeper_;
   bool is_astray_ = false;
   bool has_attached_ = false;  // in this run of the agent

@@ -5,7 +5,13 @@
 namespace tenure::agent {
 namespace {
 
-constexpr Duration kPatience = 2s;
+// While beats get no answer, the link for commands keeps its place in the device's line. The link for beats
+// dials beside it in case that place is lost: in haste while that may avert a fence, and later more slowly.
+// While the other link carries the beats, it waits its turn too.
+constexpr Duration kCommandsStay = 30s;
+constexpr Duration kHasteLasts = 3s;
+constexpr Duration kUnheardStay = 1s;
+constexpr Duration kHeardStay = 8s;
 constexpr Duration kGraceLook = 1s;
 constexpr Duration kHeaderLook = 4s;
 constexpr Duration kRestAfter = 2s;
@@ -26,17 +32,18 @@ bool allows_rest(const Roll& roll) {
 }  // namespace
 
 IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site& site,
-                                     const Credential& credential, const HeadRecord& record, bool resumed)
+                                     std::unique_ptr<Channel> commands, const HeadRecord& record,
+                                     bool resumed)
     : context_(context),
       layout_(site.blocks),
       record_(layout_.heads.at(raw(context.options.head))),
       beat_(record.beat),
       owes_grace_(record.grace_until != DeviceTime()),
       rung_(context.runtime),
-      beats_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kBeatPatience),
-      commands_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kPatience),
-      bulk_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kBulk), kPatience),
-      slots_(context, layout_, commands_, bulk_),
+      commands_(std::move(commands)),
+      beats_(context.runtime, site.tcp(), commands_->credential(), kBeatPatience),
+      bulk_(context.runtime, site.tcp(), commands_->credential().for_purpose(Purpose::kBulk), kAgentPatience),
+      slots_(context, layout_, *commands_, bulk_),
       offers_(bulk_, layout_) {
   beats_.make_exclusive();
   beats_.keep(context.milestones.at(raw(identity().device_index)));
@@ -76,19 +83,26 @@ void IncarnationKeeper::look_for_rest() {
     BlockCount owned;
     BlockCount offered;
     DeviceTime tended;
+    BlockCount unbacked;
   };
   using control::ManagersBoard;
-  const std::array<Range, 2> ranges{
+  const std::array<Range, 3> ranges{
       {{record_ + offsetof(HeadRecord, owned), offsetof(Seen, tended)},
-       {ManagersBoard::at(layout_, offsetof(ManagersBoard, tended)), sizeof(DeviceTime)}}};
+       {ManagersBoard::at(layout_, offsetof(ManagersBoard, tended)), sizeof(DeviceTime)},
+       {layout_.capacity.start + offsetof(Capacity, unbacked), sizeof(BlockCount)}}};
   beats_.send(Op::kLoad, bytes_of_all(ranges), {}, [this](const ReplyView& reply) {
     if (reply.status != Status::kOk) return;
     const auto seen = read_as<Seen>(reply.payload);
     const Instant now = context_.runtime.now();
+    note_unbacked(seen.unbacked);
     if (seen.owned + seen.offered > 0) needed_at_ = now;
     set_rest(now - needed_at_ < kRestAfter ? 0s : rest_among(context_.options.hosts),
              reply.now - seen.tended < kTendedLasts);
   });
+}
+
+void IncarnationKeeper::note_unbacked(BlockCount unbacked) {
+  if (std::exchange(unbacked_, unbacked) != unbacked) context_.grants_due.notify();
 }
 
 Task<Reply> IncarnationKeeper::beat() {
@@ -100,11 +114,12 @@ Task<Reply> IncarnationKeeper::beat() {
     Reply reply = co_await stored;
     meanwhile = {};
     beats_arrive_ = reply.ok();
+    if (beats_arrive_) commands_->stay_in_line(std::nullopt);
     if (reply.payload.size() == sizeof(Milestone)) {
       Milestone& milestone = context_.milestones.at(raw(identity().device_index));
       milestone = read_as<Milestone>(reply.payload);
       beats_.keep(milestone);
-      commands_.keep(milestone);  // so the device sees it before the testimony that lets workers in
+      commands_->keep(milestone);  // so the device sees it before the testimony that lets workers in
     }
     if (reply.ok() && context_.must_yield(identity().device_index)) yield();
     if (reply.ok() && owes_grace_) {
@@ -124,7 +139,7 @@ Task<Reply> IncarnationKeeper::beat() {
 void IncarnationKeeper::yield() {
   const Fence own{
       .incarnation = identity().incarnation, .head = identity().head, .cause = FenceCause::kCopied};
-  commands_.send(Op::kFence, bytes_of(own), {}, [](const ReplyView& /*the next beat finds out*/) {});
+  commands_->send(Op::kFence, bytes_of(own), {}, [](const ReplyView& /*the next beat finds out*/) {});
 }
 
 // A beat may wait for a retransmission. The next ones do not wait behind it.
@@ -139,7 +154,13 @@ Task<> IncarnationKeeper::beat_meanwhile() {
 void IncarnationKeeper::beat_patiently() {
   const Instant sent = context_.runtime.now();
   const uint64_t beat = next_beat();  // a value stored twice could, by arriving late, look like no change
-  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat), [this, sent](const ReplyView& reply) {
+  const Duration unheard = sent - heard_ - rest_;
+  const bool is_carried = commands_->is_open() && !commands_->seems_down(kBeatPatience) && !last_word_;
+  commands_->stay_in_line(kCommandsStay);
+  beats_.stay_in_line(is_carried && !beats_.is_open() ? kHeardStay
+                      : unheard > kHasteLasts         ? kUnheardStay
+                                                      : 0s);
+  commands_->send(Op::kStore, bytes_of(beat_range()), bytes_of(beat), [this, sent](const ReplyView& reply) {
     if (reply.status == Status::kOk) {
       heard_ = context_.runtime.now();
       beats_.allow_for(heard_ - sent);
@@ -160,7 +181,7 @@ Task<> IncarnationKeeper::read_header() {
       const auto [header, backing, capacity, later_devices] = read_as<ControlFront>(reply.payload);
       managers_allow_rest_ = allows_rest(Roll::of(header));
       context_.note_removals(control::pool_policy(header, later_devices));
-      if (std::exchange(unbacked_, capacity.unbacked) != capacity.unbacked) context_.grants_due.notify();
+      note_unbacked(capacity.unbacked);
     }
     co_await sleep(context_.runtime, context_.until_tick(kHeaderLook));
   }

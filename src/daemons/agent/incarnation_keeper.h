@@ -10,9 +10,9 @@ inline constexpr Duration kBeatPatience = 200ms;
 
 class IncarnationKeeper {
  public:
-  // `record`: the head's, showing the incarnation of `credential` as live. `resumed`: an earlier run of
+  // `record`: the head's, showing the incarnation of `commands` as live. `resumed`: an earlier run of
   // the agent began it.
-  IncarnationKeeper(AgentContext& context, const control::Site& site, const Credential& credential,
+  IncarnationKeeper(AgentContext& context, const control::Site& site, std::unique_ptr<Channel> commands,
                     const HeadRecord& record, bool resumed);
 
   // Beats until the device says that the incarnation is over, and returns that reply.
@@ -37,6 +37,7 @@ class IncarnationKeeper {
   void set_rest(Duration rest, bool is_tended);
   void yield();
   void beat_patiently();
+  void note_unbacked(BlockCount unbacked);
   Task<> beat_meanwhile();
   Task<> read_header();
   Task<> look_for_late_grace();
@@ -54,9 +55,9 @@ class IncarnationKeeper {
   bool managers_allow_rest_ = false;
   std::optional<BlockCount> unbacked_;
   std::optional<Reply> last_word_;
-  Signal rung_;    // a fence rings too, and the next beat finds it
+  Signal rung_;  // a fence rings too, and the next beat finds it
+  const std::unique_ptr<Channel> commands_;
   Channel beats_;  // and only small loads, so that nothing delays them
-  Channel commands_;
   Channel bulk_;
   bool beats_arrive_ = false;
   // Looks fall due with a beat, and leave in its packet. On a path in trouble they need more patience.

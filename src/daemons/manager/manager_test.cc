@@ -190,14 +190,10 @@ TEST_F(StarvedDevice, ExpectedToFailIsSweptInTenSecondsIfItsAnswersTakeThree) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, 1024), "");
 }
 
-// A known issue. The polls' own link is given up before any answer has bought it patience.
-TEST_F(StarvedDevice, ExpectedToFailIsSweptIfItsAnswersSuddenlyTakeOverASecond) {
+TEST_F(StarvedDevice, IsSweptIfItsAnswersSuddenlyTakeOverASecond) {
   pool.lag[0] = 1200ms;
   pool.pass(5s);
   rig.fence(worker);
-  pool.pass(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, 1024), "");
-  pool.lag[0] = 800ms;
   pool.pass(10s);
   EXPECT_EQ(rig.header().free, 1024);
 }

@@ -1,6 +1,5 @@
 // The line, refusals as busy, the window and stripes, on a real device behind links that the tests can hold
 // up.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -109,6 +108,7 @@ class Path : public control::TestPool {
     }
     Features features() const override { return path_.features; }
     uint64_t progress() const override { return 0; }
+    bool is_in_line() const override { return path_.now() < path_.free_at_; }
 
    private:
     Path& path_;
@@ -313,14 +313,14 @@ TEST_F(Overload, ABurstOnANewLinkHearsOfItsExcessLongBeforeItsTimeout) {
   EXPECT_GE(count("ok"), 95);
 }
 
-// A known issue. It takes the link for dead after 3 s, and goes to the end of the line on a new one.
-TEST_F(Overload, ExpectedToFailAWriteWhoseTurnComesAfterFourSecondsSucceeds) {
+// It takes the link for dead after 3 s, and waits longer on the next.
+TEST_F(Overload, AWriteWhoseTurnComesAfterFourSecondsSucceeds) {
   read(0, 8);
   path.claims_overtake = true;
   path.per_kib = 16ms;
   const Call& write = finish(access(0, mib().first(kPieceBytes)));
   EXPECT_GT(channel().links().trunk().links_opened(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(write.outcome, "ok"), "");
+  EXPECT_EQ(write.outcome, "ok");
 }
 
 TEST_F(Overload, IsForgottenOnceThePathIsQuickAgain) {
