@@ -3,10 +3,13 @@
 import asyncio
 import shutil
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TENURE, run
+from faults import paused
+from harness import TENURE, run, wait_until
 
 ONE_WAY = 0.15
 
@@ -79,3 +82,13 @@ def test_a_missing_manager_is_still_named_over_a_distant_link(one_cluster, from_
         manager.kill()
     done = from_afar("ban 1", check=False)
     assert done.returncode != 0 and "manager" in done.stderr
+
+
+@pytest.mark.release_only
+def test_a_change_that_is_past_its_timeout_outlasts_a_managers_short_stall(one_cluster, from_afar):
+    with ThreadPoolExecutor() as threads:
+        change = threads.submit(from_afar, "quota 1 1GiB")
+        wait_until(lambda: one_cluster.host(1)["quota"] or change.done())
+        with paused(one_cluster.managers[0]):
+            time.sleep(4)  # the command asks the managers only after 2 s of these
+        change.result()

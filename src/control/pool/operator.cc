@@ -30,9 +30,9 @@ uint32_t quota_value(std::optional<BlockCount> blocks) {
 
 // Gives `value` to the setting that `in` finds.
 Change assignment(auto in, uint32_t value) {
-  return {.numbered = [=](Policy& policy, const Copies& /*copies*/, uint32_t counter) {
-    return assign(std::invoke(in, policy), {counter, raw(kOperator), value});
-  }};
+  return {.setting = in, .numbered = [=](Setting /*held*/, const Copies& /*copies*/, uint32_t counter) {
+            return Setting(counter, raw(kOperator), value);
+          }};
 }
 
 Change assignment(Head head, Setting HeadPolicy::*field, uint32_t value) {
@@ -40,57 +40,57 @@ Change assignment(Head head, Setting HeadPolicy::*field, uint32_t value) {
   return assignment([=](Policy& policy) -> Setting& { return policy.heads[head].*field; }, value);
 }
 
-void raise_value(Setting& setting, uint32_t value) {
-  assign(setting, {setting.counter(), setting.author(), value});
-}
-
-// Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
-// device and was tied to an incarnation that had already ended, or was a revocation that spared the host.
+// Gives one order to fence. A device may take that for carried out, if it has a rival's order with as high a
+// counter, or an older birth than the command knew of. That device alone is then fenced directly.
 class FenceOrder {
  public:
   FenceOrder(const Runtime& runtime, Head head, FenceCause cause)
-      : runtime_(&runtime), head_(head), cause_(cause) {
+      : runtime_(runtime), head_(head), cause_(cause) {
     check(head);
   }
 
-  void operator()(Policy& policy, const Copies& copies) {
-    const bool first = baselines_.empty();
-    baselines_.resize(copies.size());
-    bool overtaken = false;
-    for (size_t device = 0; device < copies.size(); ++device) {
-      const Replica& copy = copies[device];
-      if (!copy.ok() || raw(head_) >= copy.heads.records.size()) continue;
-      Baseline& baseline = baselines_[device];
-      if (baseline.id != copy.heads.id) baseline = {copy.heads.id, current_at_start(copy.heads)};
-      const uint32_t tied_to = copy.records[raw(head_)].fence.value();
-      const bool is_spared = tied_to == kTiedToNone && cause_ != FenceCause::kKeyRevoked &&
-                             copy.heads.of(head_).tenancy.fenced_through() < baseline.incarnation;
-      overtaken |= is_spared || tied_to < static_cast<uint32_t>(raw(baseline.incarnation));
-    }
-    elapsed_ = runtime_->now() - began_;
-    if (!first && !overtaken) return;
+  void give(Policy& policy, const Copies& copies) {
     Setting& order = policy.heads[head_].fence;
-    order = policy.successor(order, raw(cause_), 0);
+    if (targets_.empty()) order = policy.successor(order, raw(cause_), 0);
+    targets_.resize(copies.size());
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Heads& heads = copies[device].heads;
+      if (heads.ok() && targets_[device].id != heads.id)
+        targets_[device] = {heads.id, current_at_start(heads)};
+    }
+    elapsed_ = runtime_.now() - began_;
+  }
+
+  std::optional<Fence> missing(size_t device, const Replica& copy) const {
+    const Incarnation target = targets_[device].incarnation;
+    if (!copy.ok() || copy.heads.of(head_).tenancy.fenced_through() >= target) return std::nullopt;
+    const uint32_t tied_to = copy.records[raw(head_)].fence.value();
+    const bool revokes = cause_ == FenceCause::kKeyRevoked;
+    if (tied_to == static_cast<uint32_t>(raw(target)) || (revokes && tied_to == kTiedToNone))
+      return std::nullopt;
+    return Fence{target, revokes ? Fence::kIfRevoked : 0, head_, cause_};
   }
 
  private:
-  struct Baseline {
+  struct Target {
     DeviceId id{};
-    Incarnation incarnation{};  // the order must be tied to this one or a later one
+    Incarnation incarnation{};
   };
 
-  // On a device that was away at first, a manager may have been quicker. Any fence since the start will do.
+  // A device that was away at first may have been fenced since the start, or have new memory.
   Incarnation current_at_start(const Heads& heads) const {
-    const HeadRecord& record = heads.records[raw(head_)];
-    return heads.now - record.fenced_at < elapsed_ ? Incarnation{} : record.tenancy.number();
+    const auto is_since = [&](DeviceTime time) { return time <= heads.now && time > heads.now - elapsed_; };
+    const HeadRecord record = heads.of(head_);
+    const bool has_ended = is_since(record.fenced_at) || is_since(ManagersBoard::of(heads.header).born_at);
+    return has_ended ? Incarnation{} : record.tenancy.number();
   }
 
-  const Runtime* runtime_;
-  Head head_;
-  FenceCause cause_;
-  Instant began_ = runtime_->now();
+  const Runtime& runtime_;
+  const Head head_;
+  const FenceCause cause_;
+  const Instant began_ = runtime_.now();
   Duration elapsed_{};  // at the last call, and so before the copies were read
-  std::vector<Baseline> baselines_;
+  std::vector<Target> targets_;
 };
 
 Task<bool> end_of(Task<bool>& task) {
@@ -106,12 +106,19 @@ Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Managers
 }
 
 Task<ChangeOutcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
-  return change({.at_once = FenceOrder(runtime_, head, cause), .needs_managers = false}, timeout);
+  const auto order = std::make_shared<FenceOrder>(runtime_, head, cause);
+  return change({.at_once = std::bind_front(&FenceOrder::give, order),
+                 .fence_missing = std::bind_front(&FenceOrder::missing, order),
+                 .needs_managers = false},
+                timeout);
 }
 
 Task<ChangeOutcome> Operator::ban(Head head, Duration timeout) {
   Change what = assignment(head, &HeadPolicy::banned, 1);
-  what.at_once = [=](Policy& policy, const Copies& /*copies*/) { raise_value(policy.heads[head].banned, 1); };
+  what.at_once = [=](Policy& policy, const Copies& /*copies*/) {
+    Setting& banned = policy.heads[head].banned;
+    banned = std::max(banned, {banned.counter(), banned.author(), 1});
+  };
   return change(std::move(what), timeout);
 }
 
@@ -134,15 +141,16 @@ Task<ChangeOutcome> Operator::set_drained(Head head, bool drained, Duration time
 }
 
 Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
-  auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
-                                                                               const Copies& copies) mutable {
+  const auto order = std::make_shared<FenceOrder>(runtime_, head, FenceCause::kKeyRevoked);
+  auto edit = [=](Policy& policy, const Copies& copies) {
     Setting& floor = policy.heads[head].key_floor;
     // The old key is revoked before the fence. Otherwise it could attach again after the incarnation that the
     // fence is for.
     const Setting before = std::exchange(floor, std::max(floor, Setting(0, 0, generation)));
-    if (floor == before) order(policy, copies);
+    if (floor == before) order->give(policy, copies);
   };
-  return change({.at_once = std::move(edit)}, timeout);
+  return change({.at_once = std::move(edit), .fence_missing = std::bind_front(&FenceOrder::missing, order)},
+                timeout);
 }
 
 Task<ChangeOutcome> Operator::set_duty(DeviceIndex device, Duty duty, Duration timeout) {
@@ -192,24 +200,24 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
   if (period < 0s || period > kLongestSilence) {
     throw std::invalid_argument("a suspension lasts at most 24 hours");
   }
+  const auto end_on = [this, period, ends = runtime_.now() + period](const Replica& copy) -> uint32_t {
+    const DeviceTime end = copy.heads.now + (ends - runtime_.now());
+    return period == 0s ? 0 : std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
+  };
+  Change what{.setting = [](Policy& policy) -> Setting& { return policy.pool.suspended_until; }};
   // The devices' clocks may differ. One that is away gets the end by the first clock that was seen.
-  auto edit = [this, period, ends = runtime_.now() + period, until = std::optional<uint32_t>()](
-                  Policy& policy, const Copies& copies, uint32_t counter) mutable {
-    const auto end_on = [&](const Replica& copy) -> uint32_t {
-      const DeviceTime end = copy.heads.now + (ends - runtime_.now());
-      return period == 0s ? 0 : std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
-    };
-    if (!until) until = end_on(*std::ranges::find_if(copies, &Replica::has_policy));
-    Setting& order = policy.pool.suspended_until;
-    if (!assign(order, {counter, raw(kOperator), *until})) return false;
+  what.numbered = [=](Setting /*held*/, const Copies& copies, uint32_t counter) {
+    return Setting(counter, raw(kOperator), end_on(*std::ranges::find_if(copies, &Replica::has_policy)));
+  };
+  what.afterwards = [=](Policy& policy, const Copies& copies) {
+    const Setting order = policy.pool.suspended_until;
     for (size_t device = 0; device < copies.size(); ++device) {
       Setting& own = policy.devices[device].suspended_until;
       if (!copies[device].ok() || own.counter() == order.counter()) continue;
       own = {order.counter(), order.author(), end_on(copies[device])};
     }
-    return true;
   };
-  return change({.numbered = edit}, timeout);
+  return change(std::move(what), timeout);
 }
 
 Task<Status> Operator::sweep(DeviceIndex device, Head head) {
@@ -222,24 +230,23 @@ Task<Status> Operator::sweep(DeviceIndex device, Head head) {
   }
 }
 
-bool Operator::assign_own(Setting& drain, Setting wanted) {
-  const bool stands = assign(drain, wanted);
-  if (stands && is_of_a_removal(wanted)) overruled_ = std::max(overruled_, wanted);
-  return stands;
+Setting Operator::own_drain(Setting drain) {
+  if (is_of_a_removal(drain)) overruled_ = std::max(overruled_, drain);
+  return drain;
 }
 
 Change Operator::assign_drain(Head head, bool drained, uint8_t author) {
   check(head);
-  Change what{.numbered = [=, this](Policy& policy, const Copies& /*copies*/, uint32_t counter) {
-    Setting& quota = policy.heads[head].quota;
+  Change what{.setting = [=](Policy& policy) -> Setting& { return policy.heads[head].quota; }};
+  what.numbered = [=, this](Setting quota, const Copies& /*copies*/, uint32_t counter) {
     const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
-    return assign_own(quota, {counter, author, drained ? own | HeadPolicy::kDrained : own});
-  }};
+    return own_drain({counter, author, drained ? own | HeadPolicy::kDrained : own});
+  };
   if (!drained) return what;
   what.at_once = [=, this](Policy& policy, const Copies& /*copies*/) {
     Setting& quota = policy.heads[head].quota;
-    assign_own(quota,
-               {quota.counter(), std::max(quota.author(), author), quota.value() | HeadPolicy::kDrained});
+    quota =
+        own_drain({quota.counter(), std::max(quota.author(), author), quota.value() | HeadPolicy::kDrained});
   };
   return what;
 }
@@ -253,14 +260,16 @@ Task<ChangeOutcome> Operator::change_quota(Head head, Change what, Duration time
 }
 
 Task<ChangeOutcome> Operator::change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout) {
-  Change what{.numbered = [=, this](Policy& policy, const Copies& /*copies*/, uint32_t counter) {
-    return assign_own(policy.devices.at(raw(device)).duty, {counter, author, raw(duty)});
-  }};
+  Change what{.setting = [=](Policy& policy) -> Setting& { return policy.devices.at(raw(device)).duty; },
+              .needs_policy = duty != Duty::kRemoved};
+  what.numbered = [=, this](Setting /*held*/, const Copies& /*copies*/, uint32_t counter) {
+    return own_drain({counter, author, raw(duty)});
+  };
   if (duty != Duty::kServing) {
     what.at_once = [=, this](Policy& policy, const Copies& /*copies*/) {
       Setting& held = policy.devices.at(raw(device)).duty;
-      assign_own(held, {held.counter(), std::max(held.author(), author),
-                        std::max<uint32_t>(held.value(), raw(duty))});
+      held = own_drain(
+          {held.counter(), std::max(held.author(), author), std::max<uint32_t>(held.value(), raw(duty))});
     };
   }
   if (duty != Duty::kRemoved)
@@ -274,10 +283,13 @@ Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {
     outcome.unreached.push_back({DeviceIndex{} + device});
   const Instant last = runtime_.now() + timeout + kLongestOvertime;
   Task<bool> pursuit = pursue(replicas_, std::move(what), outcome);
-  for (Duration limit = timeout;; limit = kRetry) {
-    Task<std::optional<bool>> wait = within(runtime_, limit, end_of(pursuit));
+  for (Instant gives_up = runtime_.now() + timeout;;) {
+    Task<std::optional<bool>> wait = within(runtime_, kRetry, end_of(pursuit));
     const std::optional<bool> ended = co_await wait;
-    if (ended || !outcome.unhindered || runtime_.now() >= last) co_return outcome;
+    const Instant now = runtime_.now();
+    if (ended || now >= last || (!outcome.unhindered && now >= gives_up)) co_return outcome;
+    // It learns only that much later that a manager is away.
+    if (outcome.unhindered) gives_up = std::max(gives_up, now + timeout - Question::kListening);
   }
 }
 

@@ -3,9 +3,9 @@
 //   control::Operator op(loop, config);
 //   const control::ChangeOutcome outcome = loop.run(op.fence(Head{3}));
 //
-// Every call ends by its timeout, and says which devices it could not reach. Only a change that nothing
-// hinders goes on, for up to a minute more, since it takes dozens of round trips. Calls may overlap, and must
-// end or be destroyed before the Operator is. A value out of range is std::invalid_argument.
+// Every call ends by its timeout, and says which devices it could not reach. A change takes dozens of round
+// trips, so its timeout counts from when it was last unhindered, for up to a minute more. Calls may overlap,
+// and must end or be destroyed before the Operator is. A value out of range is std::invalid_argument.
 #pragma once
 
 #include "control/pool/pursuit.h"
@@ -58,7 +58,7 @@ class Operator {
   Task<Heads> heads(DeviceIndex device, Duration timeout = kTimeout);
   Task<Loaded<Word>> table(DeviceIndex device, Duration timeout = 30s);  // by Block; not one snapshot
 
-  // Changes keep trying until they are complete.
+  // Changes keep trying until they are complete, or another has replaced them.
   // Fences the incarnation that each device has now. `cause` is kOperator or kReclaim. It needs no manager.
   Task<ChangeOutcome> fence(Head head, FenceCause cause = FenceCause::kOperator, Duration timeout = kTimeout);
   Task<ChangeOutcome> ban(Head head, Duration timeout = kTimeout);
@@ -105,7 +105,7 @@ class Operator {
   Task<ChangeOutcome> change_quota(Head head, Change what, Duration timeout);
   Task<ChangeOutcome> change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout);
   Change assign_drain(Head head, bool drained, uint8_t author);
-  bool assign_own(Setting& drain, Setting wanted);
+  Setting own_drain(Setting drain);
   bool is_anothers_removal(Setting drain) const { return is_of_a_removal(drain) && drain > overruled_; }
 
   Runtime& runtime_;

@@ -7,17 +7,17 @@ namespace tenure::control {
 namespace {
 
 Change naming(DeviceIndex device, std::function<uint32_t(Setting)> name_after) {
-  auto edit = [=, name_after = std::move(name_after)](Policy& policy, const Change::Copies& /*copies*/,
-                                                      uint32_t counter) {
-    Setting& server = policy.servers.at(raw(device));
-    return assign(server, {counter, raw(kOperator), name_after(server)});
-  };
-  return {.numbered = std::move(edit), .moving = device};
+  return {.setting = [=](Policy& policy) -> Setting& { return policy.servers.at(raw(device)); },
+          .numbered = [name_after = std::move(name_after)](
+                          Setting held, const Change::Copies& /*copies*/,
+                          uint32_t counter) { return Setting(counter, raw(kOperator), name_after(held)); },
+          .moving = device,
+          .needs_policy = false};
 }
 
-Task<ServerName> name_at(ManagerPort& port, std::string_view advice) {
+Task<Replica> server_at(ManagerPort& port, std::string_view advice) {
   const Replica copy = co_await read_replica(port.reader, port.layout);
-  if (copy.roll.server != ServerName{}) co_return copy.roll.server;
+  if (copy.roll.server != ServerName{}) co_return copy;
   const Status why = copy.ok() ? Status::kBadVersion : copy.heads.status;
   throw std::runtime_error(fmt::format(
       "at {}, {}", port.site.endpoint.address,
@@ -28,19 +28,30 @@ Task<ServerName> name_at(ManagerPort& port, std::string_view advice) {
 
 // After the first change no server serves, and no other change is complete.
 Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string> from, Duration timeout) {
-  const ServerName name = co_await name_at(port(device), "start the device's new server there");
+  const Replica next = co_await server_at(port(device), "start the device's new server there");
+  const ServerName name = next.roll.server;
   Site site = port(device).site;
   site.endpoint.address = from.value_or("");
   ManagerPort former = port(device).at(site);
-  ServerName old{};
+  Replica old;
   if (from)
-    old = co_await name_at(former, "if the old server is off for good, give --force in place of --from");
+    old = co_await server_at(former, "if the old server is off for good, give --force in place of --from");
+  const bool must_stop = from && old.heads.id != next.heads.id;
+  const std::string& address = port(device).site.endpoint.address;
+  const bool waits_under_the_old_name =
+      !next.admitting() && next.servers[raw(device)].value() == raw(name) && name != server_name(address);
+  if (from ? must_stop && old.roll.server == name : waits_under_the_old_name) {
+    throw std::runtime_error(fmt::format(
+        "the server at {} has the same `address` in its own cluster.toml as the old one; give each "
+        "its own and restart it, then run this again",
+        address));
+  }
 
   bool is_needless = false;
   const auto leaving = [&](Setting named) {
     is_needless = named.value() == raw(name);
     if (is_needless) return raw(name);
-    if (from && named.value() != 0 && (named.value() | 1) != raw(old)) {
+    if (from && named.value() != 0 && (named.value() | 1) != raw(old.roll.server)) {
       throw std::runtime_error(
           fmt::format("the server at {} is not the one that device {} has had", *from, raw(device)));
     }
@@ -48,16 +59,19 @@ Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string
   };
   Task<ChangeOutcome> first = change(naming(device, leaving), timeout);
   ChangeOutcome left = co_await first;
-  if (!left.saved || is_needless) co_return left;
-  if (from) {
+  if (!left.saved) co_return left;
+  if (must_stop) {
     Policy policy;
     co_await replicas_.settle(policy);
-    const Replica copy = co_await bring_bans(former, policy);
+    const Replica copy = co_await bring_policy(former, policy);
     if (copy.roll.readiness != Readiness::kUnnamed) {
       throw std::runtime_error(
-          fmt::format("the server at {} has not stopped serving; run the command again", *from));
+          fmt::format("the server at {} has not stopped serving; run the command again, or stop it for good "
+                      "and give --force",
+                      *from));
     }
   }
+  if (is_needless) co_return left;
   Task<ChangeOutcome> second =
       change(naming(device, [name](Setting /*named*/) { return raw(name); }), timeout);
   ChangeOutcome outcome = co_await second;

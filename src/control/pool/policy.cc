@@ -80,7 +80,8 @@ uint32_t highest_of(const Settings& settings, const Fields<Settings, kCount>& fi
 }
 
 uint32_t highest_decided(const Policy& policy) {
-  uint32_t highest = std::max(highest_of(policy.pool, kPoolFields), highest_of(policy, kDefaultFields));
+  uint32_t highest = std::max({policy.pool.silence_ms.counter(), policy.pool.suspended_until.counter(),
+                               highest_of(policy, kDefaultFields)});
   for (const auto& [head, settings] : policy.heads)
     highest = std::max(highest, highest_of(settings, kHeadFields));
   for (const DevicePolicy& device : policy.devices)
@@ -211,7 +212,8 @@ void Policy::merge(const Policy& other) {
 }
 
 uint32_t Policy::highest_counter() const {
-  return std::max({highest_decided(*this), managers.counter(), std::ranges::max(servers).counter()});
+  return std::max({highest_decided(*this), highest_of(pool, kPoolFields), managers.counter(),
+                   std::ranges::max(servers).counter()});
 }
 
 bool Policy::is_blank() const { return highest_decided(*this) == 0; }

@@ -99,7 +99,8 @@ struct Policy {
   // founding gives only the settings that the later one has never made, and orders no fence.
   void merge(const Policy& other);
   uint32_t highest_counter() const;
-  // Whether nothing was ever decided under it. Its first managers and servers name themselves.
+  // Whether nothing was ever decided under it. Its first managers and servers name themselves, and raise
+  // the floor.
   bool is_blank() const;
   // Raises the floor above every counter, and returns it.
   uint32_t reserve_counter();
@@ -118,11 +119,11 @@ struct ManagersBoard {
   Setting draining;
   std::array<DevicePolicy, kFirstDevices> devices;
   uint64_t founded;
-  uint64_t turns;  // how many requests have brought settings while the device admitted nobody
-  uint64_t unused_too;
-  uint64_t born;     // an order to fence with a counter up to this is older than the memory's hosts
-  uint64_t watched;  // a manager::Silence::Vigil
-  std::array<uint64_t, 34> unused_last;
+  uint64_t turns;      // how many requests have brought settings while the device admitted nobody
+  DeviceTime born_at;  // when `born` was set
+  uint64_t born;       // an order to fence with a counter up to this is older than the memory's hosts
+  uint64_t watched;    // a manager::Silence::Vigil
+  std::array<uint64_t, 32> unused_last;
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));
@@ -132,7 +133,7 @@ struct ManagersBoard {
   }
 };
 
-static_assert(offsetof(ControlHeader, managers) + sizeof(ManagersBoard) == Roll::kOffset);
+static_assert(offsetof(ControlHeader, managers) + sizeof(ManagersBoard) == DeviceFile::kOffset);
 
 static_assert(offsetof(PoolPolicy, split) == ControlHeader::kSplit * sizeof(uint64_t));
 

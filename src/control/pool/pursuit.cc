@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kRetry = 50ms;
 
+struct Replaced : std::exception {};
+
 class Pursuit {
  public:
   Pursuit(Replicas& replicas, Change change, ChangeOutcome& outcome)
@@ -26,13 +28,7 @@ class Pursuit {
         continue;
       }
       const Policy before = policy_;
-      if (counter_ != 0 && !change_.numbered(policy_, copies_, counter_)) {
-        counter_ = 0;
-        outcome_.recorded = outcome_.saved = is_saved = false;
-        co_await give_way();
-        continue;
-      }
-      if (counter_ == 0 && change_.at_once) change_.at_once(policy_, copies_);
+      edit();
       if (policy_ != before) {
         outcome_.saved = is_saved = false;
         outcome_.unallotted = !change_.limited.empty();
@@ -40,12 +36,16 @@ class Pursuit {
       }
       outcome_.recorded = counter_ != 0 || change_.at_once;
       if (counter_ == 0 && change_.numbered) {
+        note_what_has_acted();
         co_await reserve_counter();
         is_read = true;
         continue;
       }
+      if (change_.fence_missing) co_await send_missing_fences();
       if (outcome_.unallotted) {
+        const Instant began = runtime_.now();
         const bool ended = co_await allot(replicas_, policy_, copies_, change_.limited);
+        if (!ended) co_await sleep(runtime_, runtime_.now() - began);  // so that a rival's round can end
         outcome_.unallotted = !ended || !outcome_.unreached.empty();
       }
       // The devices are read once more afterwards: one may have lost the change, and caught up before the
@@ -64,17 +64,54 @@ class Pursuit {
 
  private:
   bool can_record() const {
-    return std::ranges::any_of(copies_, change_.moving ? &Replica::ok : &Replica::has_policy);
+    return std::ranges::any_of(copies_, change_.needs_policy ? &Replica::has_policy : &Replica::ok);
   }
 
-  // Lets a rival command end. Otherwise each would overwrite the other until both timed out.
-  Task<> give_way() {
-    patience_ = std::min<Duration>(2 * patience_, 1s);
-    co_await sleep(runtime_, patience_ + Duration(runtime_.random() % patience_.count()));
+  void edit() {
+    if (counter_ == 0) {
+      if (change_.at_once) change_.at_once(policy_, copies_);
+      return;
+    }
+    Setting& setting = change_.setting(policy_);
+    if (!word_) word_ = change_.numbered(setting, copies_, counter_);
+    end_if_replaced(setting);
+    setting = std::max(setting, *word_);
+    if (change_.afterwards) change_.afterwards(policy_, copies_);
+  }
+
+  // A device that has caught up knows every counter that was reserved earlier. No other serves anybody.
+  void note_what_has_acted() {
+    if (change_.at_once && std::ranges::any_of(copies_, &Replica::has_caught_up))
+      acted_ = Setting(policy_.highest_counter(), 0, change_.setting(policy_).value());
+  }
+
+  // A rival that wants the same replaces nothing.
+  void end_if_replaced(Setting seen) const {
+    if (acted_ && seen.counter() > acted_->counter() && seen.value() != acted_->value() && seen != word_)
+      throw Replaced();
+    if (word_ && seen > *word_ && (seen.value() != word_->value() || seen.author() < word_->author()))
+      throw Replaced();
+  }
+
+  Task<> send_missing_fences() {
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      const std::optional<Fence> fence = change_.fence_missing(device, copies_[device]);
+      if (!fence) continue;
+      Task<Status> fencing =
+          replicas_.ports()[device].fence(copies_[device].heads.id, std::vector(1, *fence));
+      const Status status = co_await fencing;
+      if (status != Status::kOk && obstacle_on(device) == Status::kOk)
+        outcome_.unreached.push_back({DeviceIndex{} + device, status});
+    }
   }
 
   Task<> settle() {
-    copies_ = co_await replicas_.settle(policy_, change_.veto);
+    // Each write is conditional on a reading, so none lands on a word that this has not seen.
+    const Replicas::Veto veto = [this](Policy seen) {
+      if (change_.veto) change_.veto(seen);
+      if (change_.setting) end_if_replaced(change_.setting(seen));
+    };
+    copies_ = co_await replicas_.settle(policy_, veto);
     if (!policy_.pool.fits(copies_.size())) {
       throw std::runtime_error(
           fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
@@ -155,13 +192,18 @@ class Pursuit {
   ChangeOutcome& outcome_;
   Policy policy_;
   Change::Copies copies_;
-  uint32_t counter_ = 0;  // until one is reserved
-  Duration patience_ = kRetry / 2;
+  uint32_t counter_ = 0;          // until one is reserved
+  std::optional<Setting> acted_;  // the value that it set at once, with the highest counter of that time
+  std::optional<Setting> word_;
 };
 
 }  // namespace
 
 std::string ChangeOutcome::shortfall() const {
+  if (replaced) {
+    return "Another change has replaced it. See `tenure status`, and run the command again if it should "
+           "hold.";
+  }
   if (unhindered && !complete()) return "Every device answers, but the time ran out; run the command again.";
   std::string text;
   for (const Unreached& device : unreached) {
@@ -184,7 +226,11 @@ std::string ChangeOutcome::shortfall() const {
 
 Task<bool> pursue(Replicas& replicas, Change change, ChangeOutcome& outcome) {
   Pursuit pursuit(replicas, std::move(change), outcome);
-  co_await pursuit.run();
+  try {
+    co_await pursuit.run();
+  } catch (const Replaced&) {
+    outcome = {.replaced = true};
+  }
   co_return true;
 }
 

@@ -16,6 +16,7 @@ struct ChangeOutcome {
   bool saved = false;       // most managers' disks have it too, or it needs none
   bool unallotted = false;  // a quota that the devices' allotments may not follow yet
   bool unhindered = false;  // every device, and enough managers, have answered so far
+  bool replaced = false;    // another change of that setting has outranked it, so it has ended
   // While it waits for managers: how many must answer, and how many have.
   unsigned managers_needed = 0;
   unsigned managers_heard = 0;
@@ -24,28 +25,29 @@ struct ChangeOutcome {
   std::string shortfall() const;  // for a user: why it is not complete, and what happens next
 };
 
-// Each edit runs after each reading of the devices, and must leave alone a policy that is as it wants.
+// A change acts once: it has one counter, and never writes again over another that has outranked it.
 struct Change {
   using Copies = std::vector<Replica>;
+  // It runs after each reading of the devices, and must leave alone a policy that is as it wants.
+  using Edit = std::function<void(Policy&, const Copies&)>;
 
-  // What needs no manager: a fence, or a larger value under a setting's old counter. It ends once there is a
-  // counter for `numbered`.
-  std::function<void(Policy&, const Copies&)> at_once;
-  // Gets a counter that no earlier change can have. False: a rival's is higher, so it wants another.
-  std::function<bool(Policy&, const Copies&, uint32_t counter)> numbered;
+  // What needs no manager: a fence, or a larger value under `setting`'s old counter, until that is numbered.
+  Edit at_once;
+  std::function<Setting&(Policy&)> setting;
+  // Its word, for a counter that no earlier change can have.
+  std::function<Setting(Setting held, const Copies&, uint32_t counter)> numbered;
+  Edit afterwards;
+  // A fence that the policy does not bring about on that device.
+  std::function<std::optional<Fence>(size_t device, const Replica&)> fence_missing;
   Replicas::Veto veto;
   std::vector<Head> limited;  // the heads whose quota it changes
   // The only device that must have it, whose server need not be the named one. Several may have to move.
   std::optional<DeviceIndex> moving;
   bool needs_managers = true;
+  bool needs_policy = true;  // false: new memory may carry it, and may be waiting for it
 };
 
-// For `numbered`.
-inline bool assign(Setting& setting, Setting wanted) {
-  return (setting = std::max(setting, wanted)) == wanted;
-}
-
-// Ends once `outcome` is complete, and keeps it true until then.
+// Ends once `outcome` is complete or replaced, and keeps it true until then.
 Task<bool> pursue(Replicas& replicas, Change change, ChangeOutcome& outcome);
 
 }  // namespace tenure::control

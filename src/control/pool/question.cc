@@ -3,7 +3,6 @@
 namespace tenure::control {
 namespace {
 
-constexpr Duration kListening = 500ms;
 constexpr Duration kFirstPause = 1ms;
 constexpr Duration kLongestPause = 20ms;
 

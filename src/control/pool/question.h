@@ -28,11 +28,13 @@ class Question {
  public:
   using Enough = std::function<bool(const Answers&)>;
 
+  static constexpr Duration kListening = 500ms;
+
   explicit Question(Replicas& replicas) : replicas_(replicas) {}
 
   // Puts it on each device that was read and does not have it. Those who answer have merged that copy.
   Task<> put(const std::vector<Replica>& copies);
-  // The same, and listens until the answers are enough, or for half a second.
+  // The same, and listens until the answers are enough, or for kListening.
   Task<Answers> listen(const std::vector<Replica>& copies, Enough enough);
   // Those whose managers' policies are in the copies.
   Answers answers_in(const std::vector<Replica>& copies) const;

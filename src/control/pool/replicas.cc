@@ -11,6 +11,7 @@ namespace {
 constexpr unsigned kMostRounds = 20;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
+constexpr Duration kStalledLimit = 2ms;      // likewise, if it has not answered since it last lagged
 constexpr Duration kLeastPatience = 1s;
 // Lost memory may have had orders to fence that only an absent disk has now. New memory counts on from so far
 // above all that is known, and takes what lies below for older than its hosts.
@@ -90,29 +91,74 @@ Task<Status> send_fences_due(ManagerPort& port, const Replica& copy) {
   co_return status;
 }
 
-std::vector<Cas> names_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
+using PartOf = std::function<BlockCount(BlockCount quota)>;
+
+// An allotment may lie above its usual part, where a round has moved it. It goes back whenever the quota
+// falls or the list of devices changes, so that a lower quota binds even while no round can run.
+std::vector<Cas> allotments_too_high(const Layout& layout, const Replica& copy, const Policy& policy,
+                                     const PartOf& part_of) {
+  const Policy there = copy.policy();
   std::vector<Cas> writes;
-  for (size_t device = 0; copy.roll.server != ServerName{} && device < kMaxDevices; ++device) {
-    raise_to(writes, layout.servers.at(device), copy.servers[device], policy.servers[device]);
+  for (const Head head : policy.heads_concerned()) {
+    const std::optional<BlockCount> quota = policy.limit(head);
+    if (!quota) continue;
+    const bool shrinks =
+        !there.limit(head) || quota < there.limit(head) || policy.pool.split != there.pool.split;
+    const Allotment allotment = copy.records[raw(head)].allotment;
+    BlockCount most = shrinks || allotment.limit() > *quota ? part_of(*quota) : *quota;
+    if (!copy.admitting())
+      most = 0;  // new memory starts closed: the head may have used up its quota elsewhere
+    if (allotment.limit() > most) writes.push_back(change_allotment(layout, head, allotment, most));
   }
   return writes;
 }
 
-// New memory of 0.4.0 asks no question, but any answer that it has was given to it.
-bool has_caught_up(const Replica& copy) {
-  const Roll& roll = copy.roll;
-  return copy.ok() && (roll.server == ServerName{} ? roll.has_all_since(roll.question)
-                                                   : roll.readiness == Readiness::kCaughtUp);
-}
-
-std::vector<Cas> bans_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
-  std::vector<Cas> writes;
+std::vector<Cas> settings_missing(const Layout& layout, const Replica& copy, const Policy& policy,
+                                  const PartOf& part_of) {
+  std::vector<Cas> writes = allotments_too_high(layout, copy, policy, part_of);
+  const ManagersBoard board = ManagersBoard::of(copy.heads.header);
+  const auto raise_words = [&](size_t offset, const auto& wanted) {
+    for (size_t at = 0; at < sizeof wanted; at += sizeof(Setting)) {
+      raise_to(writes, ManagersBoard::at(layout, offset + at),
+               read_as<Setting>(bytes_of(board).subspan(offset + at)),
+               read_as<Setting>(bytes_of(wanted).subspan(at)));
+    }
+  };
+  raise_words(offsetof(ManagersBoard, default_quota), policy.default_quota);
+  raise_words(offsetof(ManagersBoard, draining), policy.draining);
+  const DevicePolicies devices = copy.heads.pool_policy().devices;
+  for (size_t each = 0; each < kMaxDevices; ++each) {
+    const Address at = device_policy_at(layout, each);
+    const auto [duty, suspended_until] = policy.devices[each];
+    raise_to(writes, at + offsetof(DevicePolicy, duty), devices[each].duty, duty);
+    raise_to(writes, at + offsetof(DevicePolicy, suspended_until), devices[each].suspended_until,
+             suspended_until);
+  }
+  raise_words(offsetof(ManagersBoard, policy), policy.pool);
   for (const auto& [head, wanted] : policy.heads) {
     const PolicyRecord& held = copy.records[raw(head)];
     const Address record = layout.policy.at(raw(head));
     raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
     raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
+    raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
   }
+  raise_to(writes, Roll::at(layout, offsetof(Roll, managers)), copy.roll.managers, policy.managers);
+  for (size_t device = 0; copy.roll.server != ServerName{} && device < kMaxDevices; ++device) {
+    raise_to(writes, layout.servers.at(device), copy.servers[device], policy.servers[device]);
+  }
+  // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
+  // or a party with an old disk would take these settings for an earlier founding's, and raise its own
+  // above them.
+  if (writes.empty() || (!copy.admitting() && copy.policy().is_blank())) {
+    const auto others = std::ssize(writes);
+    raise_words(offsetof(ManagersBoard, founded), policy.founded);
+    std::ranges::rotate(writes, writes.begin() + others);
+  }
+  if (writes.empty() || copy.admitting()) return writes;
+
+  // Parties take turns on new memory, so that each knows of which founding the settings there are.
+  const Address turns = ManagersBoard::at(layout, offsetof(ManagersBoard, turns));
+  writes.insert(writes.begin(), {kChainPrefix, {turns, board.turns, board.turns + 1}});
   return writes;
 }
 
@@ -125,7 +171,9 @@ class Settlement {
     known_.resize(sites_.size());
     for (ManagerPort& port : ports_) {
       const std::optional<DeviceTime> at = std::exchange(port.late_at, std::nullopt);
-      slow_.push_back(at && at != port.reader.device_time());
+      patience_.push_back(!at                               ? kStragglerLimit
+                          : at == port.reader.device_time() ? kStalledLimit
+                                                            : kReadLimit);
     }
   }
 
@@ -156,24 +204,30 @@ class Settlement {
   void fail(size_t device, Status why) { copies_[device] = {.heads = {why}}; }
 
   Task<> read_all() {
-    Signal ended(ports_[0].reader.runtime());
+    Runtime& runtime = ports_[0].reader.runtime();
+    Signal ended(runtime);
     std::vector<Task<>> reads(copies_.size());
+    std::vector<DeviceTime> heard_at;
     bool answered = false;
     for (size_t device = 0; device < reads.size(); ++device) {
+      heard_at.push_back(ports_[device].reader.device_time());
       if (copies_[device].ok()) reads[device] = read(device, answered, ended);
     }
-    bool hurried = false;
-    while (std::ranges::any_of(reads, &Task<>::running)) {
-      const bool hurry = answered && !hurried;
-      const bool news = co_await ended.wait(hurry ? kStragglerLimit : kReadLimit);
+    // Since the last answer.
+    for (Duration waited{}; std::ranges::any_of(reads, &Task<>::running);) {
+      Duration limit = answered && waited < kStragglerLimit ? kStragglerLimit : kReadLimit;
+      for (size_t device = 0; answered && device < reads.size(); ++device) {
+        if (reads[device].running()) limit = std::min(limit, patience_[device]);
+      }
+      const bool news = co_await ended.wait(limit - waited);
+      waited = news ? 0s : limit;
       for (size_t device = 0; !news && device < reads.size(); ++device) {
-        if (!reads[device].running()) continue;
-        ports_[device].late_at = ports_[device].reader.device_time();
-        if (hurry && slow_[device]) continue;
+        if (!reads[device].running() || waited < std::min(patience_[device], kStragglerLimit)) continue;
+        ports_[device].late_at = heard_at[device];
+        if (waited < patience_[device]) continue;
         reads[device] = {};
         fail(device, Status::kBroken);
       }
-      hurried |= !news;
     }
   }
 
@@ -209,12 +263,16 @@ class Settlement {
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);
-    if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
+    // An entry that leads to no device may be a mistake, which the operator can still undo.
+    for (size_t device = 1; device < copies_.size(); ++device) {
+      if (!copies_[device].heads.is_unreached() || policy_.devices[device].duty != Setting())
+        policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, device + 1));
+    }
     has_past_ = !begun.empty() || !policy_.is_blank();
     for (const Replica& copy : copies_) {
       const Setting birth(ManagersBoard::of(copy.heads.header).born, 0, 0);
       policy_.pool.counter_floor = std::max(policy_.pool.counter_floor, birth);
-      if (has_past_ || policy_.founded != 0 || party_ == kOperator || !has_caught_up(copy)) continue;
+      if (has_past_ || policy_.founded != 0 || party_ == kOperator || !copy.has_caught_up()) continue;
       policy_.founded = copy.heads.now.time_since_epoch().count();
     }
   }
@@ -229,26 +287,6 @@ class Settlement {
     }
     if (foundings.size() != 1 || foundings.contains(0)) return std::nullopt;
     return *foundings.begin();
-  }
-
-  // An allotment may lie above its usual part, where a round has moved it. It goes back whenever the quota or
-  // the list of devices changes, so that a lower quota binds even while no round can run.
-  std::vector<Cas> allotments_too_high(size_t device) const {
-    const Replica& copy = copies_[device];
-    const Policy there = copy.policy();
-    std::vector<Cas> writes;
-    for (const Head head : policy_.heads_concerned()) {
-      const std::optional<BlockCount> quota = policy_.limit(head);
-      if (!quota) continue;
-      const bool changes = quota != there.limit(head) || policy_.pool.split != there.pool.split;
-      const Allotment allotment = copy.records[raw(head)].allotment;
-      BlockCount most = changes || allotment.limit() > *quota ? split_quota(*quota, sites_)[device] : *quota;
-      if (!copy.admitting())
-        most = 0;  // new memory starts closed: the head may have used up its quota elsewhere
-      if (allotment.limit() > most)
-        writes.push_back(change_allotment(ports_[device].layout, head, allotment, most));
-    }
-    return writes;
   }
 
   // `admitting` has no counter, so a CAS of it that came late could undo a later change of duty. It therefore
@@ -272,60 +310,19 @@ class Settlement {
     return chain;
   }
 
-  std::vector<Cas> settings_missing(size_t device) const {
-    const Layout& layout = ports_[device].layout;
-    const Replica& copy = copies_[device];
-    std::vector<Cas> writes = allotments_too_high(device);
-    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
-    const auto raise_words = [&](size_t offset, const auto& wanted) {
-      for (size_t at = 0; at < sizeof wanted; at += sizeof(Setting)) {
-        raise_to(writes, ManagersBoard::at(layout, offset + at),
-                 read_as<Setting>(bytes_of(board).subspan(offset + at)),
-                 read_as<Setting>(bytes_of(wanted).subspan(at)));
-      }
-    };
-    raise_words(offsetof(ManagersBoard, default_quota), policy_.default_quota);
-    raise_words(offsetof(ManagersBoard, draining), policy_.draining);
-    const DevicePolicies devices = copy.heads.pool_policy().devices;
-    for (size_t each = 0; each < kMaxDevices; ++each) {
-      const Address at = device_policy_at(layout, each);
-      const auto [duty, suspended_until] = policy_.devices[each];
-      raise_to(writes, at + offsetof(DevicePolicy, duty), devices[each].duty, duty);
-      raise_to(writes, at + offsetof(DevicePolicy, suspended_until), devices[each].suspended_until,
-               suspended_until);
-    }
-    raise_words(offsetof(ManagersBoard, policy), policy_.pool);
-    std::ranges::copy(bans_missing(layout, copy, policy_), std::back_inserter(writes));
-    for (const auto& [head, wanted] : policy_.heads) {
-      raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, quota),
-               copy.records[raw(head)].quota, wanted.quota);
-    }
-    raise_to(writes, Roll::at(layout, offsetof(Roll, managers)), copy.roll.managers, policy_.managers);
-    std::ranges::copy(names_missing(layout, copy, policy_), std::back_inserter(writes));
-    // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
-    // or a party with an old disk would take these settings for an earlier founding's, and raise its own
-    // above them.
-    if (writes.empty() || (!copy.admitting() && copy.policy().is_blank())) {
-      const auto others = std::ssize(writes);
-      raise_words(offsetof(ManagersBoard, founded), policy_.founded);
-      std::ranges::rotate(writes, writes.begin() + others);
-    }
-    if (writes.empty() || copy.admitting()) return writes;
-
-    // Parties take turns on new memory, so that each knows of which founding the settings there are.
-    const Address turns = ManagersBoard::at(layout, offsetof(ManagersBoard, turns));
-    writes.insert(writes.begin(), {kChainPrefix, {turns, board.turns, board.turns + 1}});
-    return writes;
-  }
-
   // REQUIRES: the device has all of the policy.
   std::vector<Cas> step_to_admit(size_t device) const {
     const Replica& copy = copies_[device];
-    if (copy.admitting() || !has_caught_up(copy) || !policy_.pool.fits(sites_.size())) return {};
+    if (copy.admitting() || !copy.has_caught_up() || !policy_.pool.fits(sites_.size())) return {};
     if (!has_past_ && policy_.founded == 0) return {};
-    if (!has_past_ || ManagersBoard::of(copy.heads.header).born != 0) return admission(device);
-    return {{ManagersBoard::at(ports_[device].layout, offsetof(ManagersBoard, born)), 0,
-             std::min(policy_.highest_counter() + kBirthGap, kLastCounter)}};
+    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
+    if (board.born != 0) return admission(device);
+    const Layout& layout = ports_[device].layout;
+    return {kChainPrefix,
+            {ManagersBoard::at(layout, offsetof(ManagersBoard, born)), 0,
+             std::min(policy_.highest_counter() + kBirthGap, kLastCounter)},
+            {ManagersBoard::at(layout, offsetof(ManagersBoard, born_at)),
+             std::bit_cast<uint64_t>(board.born_at), std::bit_cast<uint64_t>(copy.heads.now)}};
   }
 
   // Ordered fences are tied to incarnations one round after the settings are written, so that a revoked key
@@ -333,7 +330,10 @@ class Settlement {
   Task<> write(size_t device) {
     std::vector<Cas> writes;
     if (copies_[device].admitting()) writes = admission(device);
-    if (writes.empty()) writes = settings_missing(device);
+    if (writes.empty()) {
+      writes = settings_missing(ports_[device].layout, copies_[device], policy_,
+                                [&](BlockCount quota) { return split_quota(quota, sites_)[device]; });
+    }
     if (writes.empty()) {
       const std::vector<Cas> ties = fences_to_tie(ports_[device].layout, copies_[device], policy_);
       if (ties.empty()) {
@@ -365,9 +365,9 @@ class Settlement {
   const Head party_;
   const std::vector<Site> sites_;
   std::vector<Replica> copies_;
-  std::vector<bool> known_;  // the round before read the same memory
-  std::vector<bool> slow_;   // waited for in full
-  bool has_past_ = false;    // the policy is not being begun from nothing
+  std::vector<bool> known_;         // the round before read the same memory
+  std::vector<Duration> patience_;  // how long each may lag behind the others
+  bool has_past_ = false;           // the policy is not being begun from nothing
   bool unsettled_ = false;
   bool last_round_ = false;
 };
@@ -378,6 +378,12 @@ Credential for_memory(Credential credential, DeviceId id) {
 }
 
 }  // namespace
+
+// New memory of 0.4.0 asks no question, but any answer that it has was given to it.
+bool Replica::has_caught_up() const {
+  return ok() && (roll.server == ServerName{} ? roll.has_all_since(roll.question)
+                                              : roll.readiness == Readiness::kCaughtUp);
+}
 
 Policy Replica::policy() const {
   Policy policy = heads.pool_policy();
@@ -423,13 +429,14 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* 
   }
 }
 
-Task<Replica> bring_bans(ManagerPort& port, Policy policy) {
+Task<Replica> bring_policy(ManagerPort& port, Policy policy) {
   for (unsigned round = 1; round <= kMostRounds; ++round) {
     const Replica copy = co_await read_replica(port.reader, port.layout);
     if (!copy.ok()) co_return copy;
     policy.merge(copy.policy());  // which raises its settings above those of an earlier founding
-    std::vector<Cas> writes = names_missing(port.layout, copy, policy);
-    std::ranges::copy(bans_missing(port.layout, copy, policy), std::back_inserter(writes));
+    // No round counts what a head holds there.
+    std::vector<Cas> writes = settings_missing(port.layout, copy, policy, [](BlockCount) { return 0; });
+    writes.resize(std::min<size_t>(writes.size(), kMaxBatch));
     if (writes.empty()) {
       const Status status = co_await send_fences_due(port, copy);
       co_return status == Status::kOk ? copy : Replica{.heads = {status}};

@@ -22,6 +22,8 @@ struct Replica {
   // Whether it is not new memory. It may be waiting for managers.
   bool has_policy() const { return ok() && admitting(); }
   bool serves() const { return has_policy() && roll.readiness == Readiness::kCaughtUp; }
+  bool has_caught_up() const;
+  DeviceFile file() const { return DeviceFile::of(heads.header); }
   Policy policy() const;
 };
 
@@ -50,7 +52,8 @@ class ManagerPort {
   const Layout layout;
   Channel reader;      // to whichever memory the device has now
   HeadsMirror mirror;  // of that
-  // The reader's device_time() when it last lagged behind the others. A later one shows that it is only slow.
+  // The reader's device_time() at the start of a reading in which it lagged behind the others. A later one
+  // shows that it is only slow.
   std::optional<DeviceTime> late_at;
   // How long the device steadily takes to answer, if that is known. A pinned channel allows for it.
   Duration lag{};
@@ -59,9 +62,9 @@ class ManagerPort {
   const Credential credential_;
 };
 
-// For a server at an address that the device had before: gives it the bans, the revocations and the device's
-// name, and carries out the fences that follow. It takes nothing from there. Returns its copy.
-Task<Replica> bring_bans(ManagerPort& port, Policy policy);
+// For a server at an address that the device had before: gives it the settings, and carries out the fences
+// that follow from the bans and from the device's name. It takes nothing from there. Returns its copy.
+Task<Replica> bring_policy(ManagerPort& port, Policy policy);
 
 class Replicas {
  public:

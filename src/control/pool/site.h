@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "core/config/config.h"
-#include "core/protocol/identity.h"
+#include "core/config/keys.h"
+#include "core/protocol/roll.h"
 
 namespace tenure::control {
 
@@ -17,6 +18,10 @@ struct Site {
   Endpoint tcp() const { return {endpoint.address, "", endpoint.range}; }  // as daemons and commands do
   bool operator==(const Site&) const = default;
 };
+
+inline ServerName server_name(std::string_view address) {
+  return server_name_from(cluster::fingerprint(address));
+}
 
 // By DeviceIndex.
 inline std::vector<Site> sites_of(const cluster::Config& config) {

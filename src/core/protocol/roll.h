@@ -20,6 +20,22 @@ using ManagerSet = std::bitset<kMaxManagers>;
 
 // A hash of a server's address. It is odd.
 enum class ServerName : uint32_t {};
+constexpr ServerName server_name_from(uint64_t hash) { return ServerName{static_cast<uint32_t>(hash) | 1}; }
+
+// What a device's own cluster.toml says now. The device writes it. One of 0.5.0 leaves it blank.
+struct DeviceFile {
+  static constexpr size_t kOffset = offsetof(ControlHeader, managers) + 87 * sizeof(uint64_t);
+  // A manager stores `address` in this word, if that is where it reaches a server with another name.
+  static constexpr size_t kDialledOffset = kOffset + sizeof(uint64_t);
+
+  ServerName address{};
+  uint16_t managers = 0;
+  uint16_t devices = 0;  // up to the last that has not been removed
+
+  static DeviceFile of(const ControlHeader& header) {
+    return read_as<DeviceFile>(bytes_of(header).subspan(kOffset));
+  }
+};
 
 // A manager's word that, after it saw the question, the device got all of the policy that it had.
 struct ManagerAnswer {
@@ -55,14 +71,17 @@ struct Roll {
     const bool is_fresh = answers[manager].question - asked <= static_cast<uint32_t>(question) - asked;
     return still_has(asked) && is_fresh ? answers[manager] : ManagerAnswer();
   }
-  // Whether the device has every change that was saved before that was asked.
-  bool has_all_since(uint32_t asked) const {
-    unsigned ready = 0;
+  ManagerSet ready_since(uint32_t asked) const {
+    ManagerSet ready;
     for (size_t manager = 0; manager < kMaxManagers; ++manager) {
       const ManagerAnswer answer = answer_to(asked, manager);
-      if (answer.ready != 0 && answer.managers == managers.value()) ++ready;
+      ready[manager] = answer.ready != 0 && answer.managers == managers.value();
     }
-    return ready != 0 && ready >= needed_to_read(managers.value());
+    return ready;
+  }
+  // Whether the device has every change that was saved before that was asked.
+  bool has_all_since(uint32_t asked) const {
+    return ready_since(asked).count() >= std::max(needed_to_read(managers.value()), 1U);
   }
   bool operator==(const Roll&) const = default;
 

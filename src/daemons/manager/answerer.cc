@@ -16,31 +16,44 @@ Answerer::Answerer(Runtime& runtime, Membership membership, control::Replicas& r
       start_(runtime.random() >> 38),
       replicas_(replicas),
       policy_(policy),
-      waits_since_(runtime.now()) {
-  if (!own_.has_caught_up) question_.emplace(replicas);
-}
+      waits_since_(runtime.now()) {}
 
 // An answer that is lost is sent again, since the next reading shows that.
-void Answerer::answer(const Copies& copies, bool is_saved) {
+void Answerer::answer(const Copies& copies, bool is_saved, std::bitset<kMaxDevices> doubted) {
   for (size_t device = 0; is_member() && device < copies.size(); ++device) {
     const control::Replica& copy = copies[device];
     // Without its disk it has nothing to give new memory, and must not pass for one that has.
     if (!copy.ok() || !(own_.has_disk || is_ready() || copy.admitting())) continue;
-    const ManagerAnswer answer{static_cast<uint32_t>(copy.roll.question), start_, own_.managers, is_ready(),
+    const bool is_sure = is_ready() && !doubted[device];
+    const ManagerAnswer answer{static_cast<uint32_t>(copy.roll.question), start_, own_.managers, is_sure,
                                is_saved};
-    if (answer == copy.roll.answers[own_.index]) continue;
-    const control::ManagerPort& port = replicas_.ports()[device];
-    std::optional<Channel>& channel = channels_[device];
-    if (!channel || channel->identity().device != copy.heads.id) {
-      channel.emplace(runtime_, port.site.tcp(), port.credential(copy.heads.id, Purpose::kWatch));
+    if (answer != copy.roll.answers[own_.index]) {
+      store(device, copy, Roll::kOffset + offsetof(Roll, answers) + own_.index * sizeof answer,
+            bytes_of(answer));
     }
-    std::ignore = channel->store(Roll::at(port.layout, offsetof(Roll, answers) + own_.index * sizeof answer),
-                                 bytes_of(answer));
+    const ServerName listed = copy.file().address;
+    if (is_sure && copy.serves() && listed != copy.roll.server &&
+        listed == control::server_name(replicas_.sites()[device].endpoint.address)) {
+      store(device, copy, DeviceFile::kDialledOffset, bytes_of(uint64_t{raw(listed)}));
+    }
   }
 }
 
+void Answerer::store(size_t device, const control::Replica& copy, size_t offset, ByteView word) {
+  const control::ManagerPort& port = replicas_.ports()[device];
+  std::optional<Channel>& channel = channels_[device];
+  if (!channel || channel->identity().device != copy.heads.id) {
+    channel.emplace(runtime_, port.site.tcp(), port.credential(copy.heads.id, Purpose::kWatch));
+  }
+  std::ignore = channel->store(port.layout.header.start + offset, word);
+}
+
 Task<bool> Answerer::catch_up(const Copies& copies) {
-  if (is_ready()) co_return false;
+  if (is_ready()) {
+    question_.reset();
+    obstacle_.clear();
+    co_return false;
+  }
   if (!question_ || std::ranges::none_of(copies, &control::Replica::ok)) waits_since_ = runtime_.now();
   if (!question_) {
     question_.emplace(replicas_);
@@ -56,6 +69,7 @@ Task<bool> Answerer::catch_up(const Copies& copies) {
   if (policy_.managers.value() != own_.managers) {
     policy_.managers = {policy_.managers == Setting() ? 1 : policy_.reserve_counter(), 0, own_.managers};
   }
+  own_.has_caught_up = true;
   question_.reset();
   co_return true;
 }
@@ -70,10 +84,16 @@ std::string Answerer::obstacle(const Copies& copies, const control::Answers& ans
   // Those that are left might all have missed a change.
   if (own_.managers < needed_to_read(pool))
     return differs + "; give it the current file, or take managers away one at a time";
+  // Half of the managers may have gone back to an old file, and the other half run on.
+  const auto lists_more = [this](const control::Replica& copy) {
+    return copy.file().managers > own_.managers;
+  };
+  if (own_.managers < needed_to_save(pool) && std::ranges::any_of(copies, lists_more))
+    return differs + "; give every manager and every device the current file";
   ManagerSet heard = answers.listing(own_.managers);
   heard[own_.index] = own_.has_disk || std::ranges::any_of(copies, &control::Replica::has_policy);
   if (!heard[own_.index]) return "it has no disk, and no device has the policy; restart it with its folder";
-  if (heard.count() == own_.managers) return own_.managers == 1 ? obstacle_alone() : "";
+  if (heard.count() == own_.managers) return own_.managers == 1 ? obstacle_alone(copies) : "";
   if (pool != 0 && pool != own_.managers)
     return differs + "; give every manager the same file, and start them all";
   return "it waits for the other managers, and until then answers no device and saves no change; start every "
@@ -81,9 +101,14 @@ std::string Answerer::obstacle(const Copies& copies, const control::Answers& ans
 }
 
 // No other disk can correct one that went back.
-std::string Answerer::obstacle_alone() const {
+std::string Answerer::obstacle_alone(const Copies& copies) const {
   const std::vector<control::Site>& sites = replicas_.sites();
-  for (size_t device = 0; device < std::max<size_t>(sites.size(), policy_.pool.split.value()); ++device) {
+  size_t devices = std::max<size_t>(sites.size(), policy_.pool.split.value());
+  for (const control::Replica& copy : copies) {
+    // Its file may have gone back with its disk, and new memory has no count of its own.
+    if (!copy.admitting()) devices = std::max<size_t>(devices, copy.file().devices);
+  }
+  for (size_t device = 0; device < devices; ++device) {
     if (read_[device] || policy_.removes(device) || (device < sites.size() && sites[device].removed))
       continue;
     return fmt::format(

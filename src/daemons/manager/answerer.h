@@ -20,20 +20,23 @@ class Answerer {
 
   Answerer(Runtime& runtime, Membership membership, control::Replicas& replicas, control::Policy& policy);
 
-  void answer(const Copies& copies, bool is_saved);
+  // On the devices that are `doubted` it does not pass for ready, so that they go on waiting.
+  void answer(const Copies& copies, bool is_saved, std::bitset<kMaxDevices> doubted);
   // True if it has just become ready, so that new answers are due.
   Task<bool> catch_up(const Copies& copies);
 
-  bool is_ready() const { return !question_ && policy_.managers.value() == own_.managers; }
+  bool has_caught_up() const { return own_.has_caught_up; }  // since its process started
+  bool is_ready() const { return has_caught_up() && policy_.managers.value() == own_.managers; }
   std::string problem() const;  // empty unless it has waited for a while
 
  private:
   bool is_member() const { return own_.index < own_.managers; }
+  void store(size_t device, const control::Replica& copy, size_t offset, ByteView word);
   std::string obstacle(const Copies& copies, const control::Answers& answers) const;
-  std::string obstacle_alone() const;
+  std::string obstacle_alone(const Copies& copies) const;
 
   Runtime& runtime_;
-  const Membership own_;
+  Membership own_;
   const uint32_t start_;
   control::Replicas& replicas_;
   control::Policy& policy_;

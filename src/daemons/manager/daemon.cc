@@ -69,11 +69,12 @@ class PolicyFile {
     }
   }
 
-  // Writes the file again if it is removed, but not if it has moved along with the cluster's folder.
+  // Writes the file again if it is removed, but not if it has moved along with the cluster's folder. After a
+  // failure, only a save shows that the disk is well again.
   void restore() {
     std::error_code unreadable;
-    if (has_file_ && !exists(file_, unreadable) && exists(file_.parent_path().parent_path(), unreadable))
-      save(policy_);
+    const bool is_due = !problem_.empty() || !exists(file_, unreadable);
+    if (has_file_ && is_due && exists(file_.parent_path().parent_path(), unreadable)) save(policy_);
   }
 
   std::string problem() const {

@@ -42,11 +42,12 @@ KnownServers parse_servers(std::string_view text, const std::string& cluster) {
 }
 
 FormerServers::FormerServers(control::ManagerPort& port, const control::Heads& present,
-                             const control::Policy& policy, KnownServers& known)
+                             const control::Policy& policy, Signal& policy_due, KnownServers& known)
     : port_(port),
       device_(port.reader.identity().device_index),
       present_(present),
       policy_(policy),
+      policy_due_(policy_due),
       known_(known) {
   watching_ = watch().in_background();
 }
@@ -67,24 +68,55 @@ void FormerServers::note_present() {
   known_.push_back(present);
 }
 
+// As a server is whose folder was copied from there. Memory that has served is the device's at any address.
+bool FormerServers::is_named_as(const Sighting& former, const control::Heads& server) const {
+  const Roll roll = Roll::of(server.header);
+  return server.header.admitting == 0 && roll.readiness == Readiness::kWaiting &&
+         roll.server == control::server_name(former.address);
+}
+
+bool FormerServers::doubts(const control::Heads& server) const {
+  if (Roll::of(server.header).readiness != Readiness::kWaiting) return false;
+  if (!seen_) return true;
+  return std::ranges::any_of(*seen_, [&](const Sighting& former) {
+    return former.id != server.id && (former.serves || is_named_as(former, server));
+  });
+}
+
+std::string FormerServers::problem() const {
+  if (!seen_ || !present_.ok()) return "";
+  for (const Sighting& former : *seen_) {
+    if (former.id == present_.id) continue;  // both addresses lead to one server
+    if (is_named_as(former, present_)) {
+      return fmt::format(
+          "the server at {2} has device {0}'s former address, {1}, in its own cluster.toml, so it is kept "
+          "out of "
+          "use; correct that file, restart the server, and run `tenure device move {0}`",
+          raw(device_), former.address, port_.site.endpoint.address);
+    }
+    if (!former.serves) continue;
+    return fmt::format(
+        "device {0} still runs at {1}, so the server at {2} {3}; correct the address in "
+        "cluster.toml, or run `tenure device move {0} --from {1}`",
+        raw(device_), former.address, port_.site.endpoint.address,
+        obstacle_in(present_.header) == Status::kOk ? "is not its only one" : "is kept out of use");
+  }
+  return "";
+}
+
 Task<> FormerServers::watch() {
   for (;;) {
     if (present_.ok()) note_present();
-    std::string problem;
+    std::vector<Sighting> seen;
     for (const KnownServer& server : former()) {
       control::ManagerPort other = port_.at({.endpoint = {server.address}, .blocks = server.blocks});
-      const control::Replica copy = co_await control::bring_bans(other, policy_);
+      const control::Replica copy = co_await control::bring_policy(other, policy_);
       const Status status = copy.heads.status;
       if (status == Status::kBadKey || status == Status::kMisplaced)
         std::erase(known_, server);  // another's now
-      // Both addresses may lead to one server.
-      if (!copy.serves() || !present_.ok() || copy.roll.server == Roll::of(present_.header).server) continue;
-      problem = fmt::format(
-          "device {0} still runs at {1}, so the server at {2} is kept out of use; correct the address in "
-          "cluster.toml, or run `tenure device move {0} --from {1}`",
-          raw(device_), server.address, port_.site.endpoint.address);
+      seen.push_back({server.address, copy.heads.id, copy.serves()});
     }
-    problem_ = problem;
+    if (std::exchange(seen_, seen) != seen) policy_due_.notify();
     co_await sleep(port_.reader.runtime(), kLook);
   }
 }

@@ -24,11 +24,22 @@ class FormerServers {
  public:
   // `present` is the latest poll of the port. It keeps that device's entries in `known` up to date.
   FormerServers(control::ManagerPort& port, const control::Heads& present, const control::Policy& policy,
-                KnownServers& known);
+                Signal& policy_due, KnownServers& known);
 
-  const std::string& problem() const { return problem_; }  // empty if there is none
+  // Whether that server, at the present address, must go on waiting though the policy does not say so: its
+  // name would not tell it from a former one.
+  bool doubts(const control::Heads& server) const;
+  std::string problem() const;  // empty if there is none
 
  private:
+  struct Sighting {
+    std::string address;
+    DeviceId id{};  // 0 if nothing answered
+    bool serves = false;
+    bool operator==(const Sighting&) const = default;
+  };
+
+  bool is_named_as(const Sighting& former, const control::Heads& server) const;
   Task<> watch();
   void note_present();
   KnownServers former() const;
@@ -37,8 +48,9 @@ class FormerServers {
   const DeviceIndex device_;
   const control::Heads& present_;
   const control::Policy& policy_;
+  Signal& policy_due_;
   KnownServers& known_;
-  std::string problem_;
+  std::optional<std::vector<Sighting>> seen_;  // at the last look
   Task<> watching_;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kSettleInterval = 1s;
 // Managers that are in step can each win a round's CAS on another device, and so all lose, every time. After
 // a lost round each begins the next this much later than the one before it.
 constexpr Duration kTurn = 5ms;
+// A round spoils any that is under way, so on a slow link the loser must leave the winner time to end.
+constexpr int kTripsOfARound = 8;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
                  control::Policy saved)
     : runtime_(runtime),
       environment_(environment),
-      turn_(options.index * kTurn),
+      index_(options.index),
       policy_(options.caught_up.value_or(saved)),
       on_disk_(std::move(saved)),
       replicas_(runtime, options.key, static_cast<Head>(options.index)),
@@ -64,18 +66,30 @@ std::string Manager::problem() const {
 }
 
 Task<> Manager::keep_policy() {
+  Instant next_round{};
+  Runtime::Timer round_due;
   for (bool allotted = true;;) {
     co_await policy_due_.wait(kSettleInterval);
-    if (!allotted) co_await sleep(runtime_, turn_);
+    if (!allotted) co_await sleep(runtime_, index_ * kTurn);
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
-    answerer_.answer(copies, policy_ == on_disk_);
+    std::bitset<kMaxDevices> doubted;
+    for (size_t device = 0; device < copies.size(); ++device)
+      doubted[device] = devices_[device] && devices_[device]->doubts(copies[device].heads);
+    answerer_.answer(copies, policy_ == on_disk_, doubted);
     save_due_.notify();
     const bool has_caught_up = co_await answerer_.catch_up(copies);
     if (has_caught_up) policy_due_.notify();
+    if (runtime_.now() < next_round) {
+      round_due = runtime_.at(next_round, [this] { policy_due_.notify(); });
+      continue;
+    }
     const control::QuotaWants wants = fair_shares_.quota_wants();
     Task<bool> allotting = control::allot(replicas_, policy_, copies,
                                           control::allotments_due(replicas_, policy_, copies, wants), wants);
     allotted = co_await allotting;
+    if (allotted) continue;
+    const Duration lag = std::ranges::max_element(replicas_.ports(), {}, &control::ManagerPort::lag)->lag;
+    next_round = runtime_.now() + (1 + index_) * kTripsOfARound * lag;
   }
 }
 

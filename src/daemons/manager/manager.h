@@ -17,7 +17,7 @@ struct ManagerOptions {
   ManagersKey key;
   std::vector<control::Site> devices;
   bool has_disk = true;  // if not, the policy that it starts with may lack what it had saved
-  // The policy of the ready manager that this one follows in the same process. It need not catch up again.
+  // The policy of the manager that this one follows in the same process, if that had caught up.
   std::optional<control::Policy> caught_up;
 };
 
@@ -50,7 +50,7 @@ class Manager {
   std::vector<control::Heads> polls() const;
   const control::Policy& policy() const { return policy_; }
   std::optional<control::Policy> caught_up() const {
-    return answerer_.is_ready() ? std::optional(policy_) : std::nullopt;
+    return answerer_.has_caught_up() ? std::optional(policy_) : std::nullopt;
   }
   // What an operator must see to, or nothing.
   std::string problem() const;
@@ -61,7 +61,7 @@ class Manager {
 
   Runtime& runtime_;
   ManagerEnvironment& environment_;
-  const Duration turn_;
+  const unsigned index_;
   control::Policy policy_;
   control::Policy on_disk_;
   control::Replicas replicas_;

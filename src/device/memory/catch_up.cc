@@ -6,14 +6,16 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions
     : memory_(memory),
       control_(control),
       roll_(memory.at<Roll>(Roll::at(memory.layout()))),
-      own_(options.server),
+      is_in_a_pool_(options.server != ServerName{}),
       name_(memory.layout().servers.at(raw(options.index))),
       ring_(options.ring),
-      listed_(options.managers),
+      own_(options.server),
       chance_(raw(options.id_if_new)) {
   roll_.server = own_;
   roll_.readiness = Readiness::kCaughtUp;
-  if (own_ != ServerName{}) ask();
+  word_at(DeviceFile::kOffset) = std::bit_cast<uint64_t>(options.file);
+  word_at(DeviceFile::kDialledOffset) = 0;
+  if (is_in_a_pool_) ask();
 }
 
 Status CatchUp::verdict_on_workers(DeviceTime now) {
@@ -25,14 +27,14 @@ Status CatchUp::verdict_on_workers(DeviceTime now) {
 }
 
 void CatchUp::wait_again() {
-  if (own_ == ServerName{}) return;
+  if (!is_in_a_pool_) return;
   const std::lock_guard lock(reviewing_);
   ask();
   if (ring_) ring_(std::nullopt);
 }
 
 void CatchUp::review() {
-  if (own_ == ServerName{}) return;
+  if (!is_in_a_pool_) return;
   const std::lock_guard lock(reviewing_);
   Roll seen;
   control_.copy_out(Roll::at(memory_.layout()), room_of(seen));
@@ -43,21 +45,37 @@ void CatchUp::review() {
   } else if (seen.readiness == Readiness::kUnnamed) {
     ask();  // changes did not wait for it when the earlier answers were given
   } else if (seen.readiness == Readiness::kWaiting && is_answered(seen)) {
-    take_name(name);
+    take_name(name, own_);
+  } else if (const ServerName listed = file().address;
+             serves() && listed != ServerName{} && listed != own_ &&
+             get(word_at(DeviceFile::kDialledOffset)) == raw(listed)) {
+    // Its file alone is not enough: that may have the address of the server that is to follow this one.
+    take_name(name, listed);
   }
   const bool is_asked = std::exchange(rung_for_, seen.question) != seen.question;
   if (ring_ && (is_asked || readiness_ != seen.readiness)) ring_(std::nullopt);
 }
 
-void CatchUp::set_managers(unsigned listed) {
-  listed_ = listed;
+void CatchUp::set_file(DeviceFile file) {
+  put(word_at(DeviceFile::kOffset), std::bit_cast<uint64_t>(file));
   review();
 }
 
-// Managers that have gone back to before the pool grew take themselves for all of it. Only the device's own
-// file can show that they are a minority.
+uint64_t& CatchUp::word_at(size_t offset) const {
+  return memory_.at<uint64_t>(memory_.layout().header.start + offset);
+}
+
+DeviceFile CatchUp::file() const { return std::bit_cast<DeviceFile>(get(word_at(DeviceFile::kOffset))); }
+
+// Managers that have gone back to before the pool grew take themselves for all of it, and those that have
+// left it unawares may be half of what it was. Only the device's own file can show either.
 bool CatchUp::is_answered(const Roll& roll) const {
-  return roll.has_all_since(asked_) && roll.managers.value() >= needed_to_save(listed_);
+  const unsigned listed = file().managers;
+  const unsigned pool = roll.managers.value();
+  const ManagerSet ready = roll.ready_since(asked_);
+  const bool may_have_left =
+      listed != 0 && (ready >> listed << listed) == ready && ready.count() < needed_to_save(pool);
+  return roll.has_all_since(asked_) && pool >= needed_to_save(listed) && !may_have_left;
 }
 
 // Memory has one server at a time, so it stays the named one when its address changes.
@@ -76,10 +94,11 @@ void CatchUp::ask() {
 }
 
 // It raises the author and not the counter, so that any move outranks this.
-void CatchUp::take_name(Setting held) {
+void CatchUp::take_name(Setting held, ServerName own) {
   const std::lock_guard lock(control_.lock_of(name_));
   Setting& name = memory_.at<Setting>(name_);
   if (get(name) != held) return;  // that CAS is reviewed next
+  own_ = own;
   if (held.value() != raw(own_)) {
     const Setting same(std::max(held.counter(), 1U), held.author(), raw(own_));
     put(name, std::bit_cast<Setting>(same.bits() + Setting(0, 1, 0).bits()));
@@ -90,8 +109,7 @@ void CatchUp::take_name(Setting held) {
 
 // Loads take whole words.
 void CatchUp::show(Readiness readiness) {
-  if (readiness_ == readiness) return;
-  readiness_ = readiness;
+  if (readiness_ != readiness) readiness_ = readiness;  // every request reads that line
   put(memory_.at<uint64_t>(Roll::at(memory_.layout(), offsetof(Roll, server))),
       uint64_t{raw(readiness)} << 32 | raw(own_));
 }

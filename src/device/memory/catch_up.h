@@ -20,26 +20,28 @@ class CatchUp {
   void wait_again();
   // Call after each store or CAS of a manager, before it is answered.
   void review();
-  // How many its cluster.toml now lists. Safe from any thread.
-  void set_managers(unsigned listed);
+  // Safe from any thread.
+  void set_file(DeviceFile file);
 
  private:
+  uint64_t& word_at(size_t offset) const;
+  DeviceFile file() const;
   bool is_named(Setting name) const;
   bool is_answered(const Roll& roll) const;
   void ask();
-  void take_name(Setting held);
+  void take_name(Setting held, ServerName own);
   void show(Readiness readiness);
 
   Memory& memory_;
   const ControlArea& control_;
   Roll& roll_;
-  const ServerName own_;
+  const bool is_in_a_pool_;
   const Address name_;
   const std::function<void(std::optional<Head>)> ring_;
   std::atomic<Readiness> readiness_ = Readiness::kCaughtUp;
   alignas(kLineBytes) std::mutex reviewing_;
   std::atomic<DeviceTime> first_call_{};
-  std::atomic<unsigned> listed_;
+  ServerName own_;
   uint64_t chance_;
   uint32_t asked_ = 0;
   uint64_t rung_for_ = 0;  // the latest question of which the managers were told

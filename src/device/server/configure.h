@@ -16,4 +16,6 @@ bool overcommits(const cluster::Config& config, unsigned index);
 
 device::CacheMembers cache_members(const cluster::Config& config);
 
+DeviceFile file_for(const cluster::Config& config, unsigned index);
+
 }  // namespace tenure::server

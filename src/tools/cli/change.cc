@@ -84,6 +84,7 @@ int conclude(const Common& common, const control::ChangeOutcome& outcome, const 
   if (common.json) {
     facts["complete"] = outcome.complete();
     facts["recorded"] = outcome.recorded;
+    facts["replaced"] = outcome.replaced;
     facts["unreachable"] = nlohmann::json::array();
     for (const control::Unreached& device : outcome.unreached) facts["unreachable"].push_back(device.device);
     fmt::print("{}", to_line(facts));

@@ -199,12 +199,9 @@ void refuse_if_held(const control::Heads& heads, unsigned index) {
 
 void require_another(const control::PoolStatus& pool, unsigned index) {
   for (unsigned other = 0; other < pool.devices.size(); ++other) {
-    const control::Heads& heads = pool.devices[other].heads;
-    if (other != index && heads.ok() && heads.header.admitting != 0 && duty_of(pool, other) != Duty::kRemoved)
-      return;
+    if (other != index && pool.devices[other].heads.ok() && duty_of(pool, other) != Duty::kRemoved) return;
   }
-  throw std::runtime_error(
-      "no other device that has the policy answers, to record the removal; bring one back");
+  throw std::runtime_error("no other device answers, to record the removal; bring one back");
 }
 
 // The device can grant a claim after any look, so the one that counts comes once it drains.

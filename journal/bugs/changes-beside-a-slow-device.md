@@ -1,0 +1,9 @@
+# Changes of policy failed or crawled beside a slow device
+
+- **Found by** a model that tested the control plane of 0.5.0, and models that ran it under stress and audited its checks.
+- **How it showed.** A command never heard a device 0.22 s away. A paused device delayed an unban by 1.4 s. A change that was past its timeout failed at one slow sync, or blamed managers that ran. With a device 0.3 s away, a quota was not shared out within 65 s.
+- **Cause.** A late reply was forgotten if it came during the next reading. Each reading waited 150 ms for a stalled device anew. Any hindrance ended a change in overtime. And each round of allotments spoils those under way, so four parties that began again at once never let one end.
+- **Fix.** A device is slow if it has answered since the start of the reading that it lagged in, and otherwise gets 2 ms. The timeout counts from when the change was last unhindered, which is safe now that a command acts once. The loser of a round waits for as long as a round takes.
+- **Not chosen, or guessed wrong.** The longer overtime was expected to be enough. The duel of rounds showed only with it.
+- **Cost.** None. The unban takes 0.3 to 0.4 s.
+- **Tests.** `LaggingDevice.*` and `test_a_change_that_is_past_its_timeout_outlasts_a_managers_short_stall`.

@@ -1,0 +1,8 @@
+# A command that had been overridden came back, and lifted a confirmed ban
+
+- **Found by** a model that tested the control plane of 0.5.0.
+- **How it showed.** An `unban` that waited for a device acted again after a later `ban` had exited with 0. So did a `quota`.
+- **Cause.** A command reserved another counter whenever it saw a higher word. A ban, a drain and a removal could also act twice with one counter: at once, and again when they had it.
+- **Fix.** [A command has one word](../commands-act-once.md), and ends as replaced when another value outranks it.
+- **Cost.** Of two opposed commands that overlap, one may exit with 1. Both used to exit with 0.
+- **Tests.** `ActingOnce.AWaiting*` and `ABanThatIsHeldUpAtAnyStepUndoesNoLaterUnban`.
