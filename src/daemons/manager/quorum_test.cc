@@ -53,7 +53,7 @@ TEST_F(Quorum, WithoutAMajorityABanActsAndAnUnbanWaits) {
   EXPECT_EQ(attach_after(2s), Status::kBanned);
 }
 
-TEST_F(Quorum, OpposedCommandsTakeTurns) {
+TEST_F(Quorum, OfTwoOpposedCommandsOneHoldsAndTheOtherEnds) {
   begin(3);
   for (Duration lead{}; lead < 20ms; lead += 500us) {
     const uint32_t before = disks[0].policy.highest_counter();
@@ -61,8 +61,12 @@ TEST_F(Quorum, OpposedCommandsTakeTurns) {
     control::Operator other(pool, pool.sites, {});
     Task<control::ChangeOutcome> banning = one.ban(kHead);
     pool.pass(lead);
-    EXPECT_TRUE(pool.run(other.unban(kHead)).complete() && pool.run(std::move(banning)).complete());
-    EXPECT_LE(disks[0].policy.highest_counter() - before, 10) << lead / 1us;
+    const control::ChangeOutcome lifted = pool.run(other.unban(kHead));
+    const control::ChangeOutcome banned = pool.run(std::move(banning));
+    const auto [last, first] =
+        disks[0].policy.bans(kHead) ? std::pair(banned, lifted) : std::pair(lifted, banned);
+    EXPECT_TRUE(last.complete() && (first.complete() || first.replaced)) << lead / 1us;
+    EXPECT_LE(disks[0].policy.highest_counter() - before, 2) << lead / 1us;
   }
 }
 
