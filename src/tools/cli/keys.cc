@@ -72,6 +72,7 @@ int ask_operator(const Common& common, const Config& config, Stage stage, const 
   if (!folders.empty() && std::ranges::count(use.behind, Kind::kManager, &DaemonId::kind) > 0) {
     task += "\nA manager that was added by hand may have no keys there: give it this folder's managers.key.";
   }
+  if (!use.obstacle.empty()) facts["obstacle"] = task = use.obstacle;
   if (!use.unreached.empty()) {
     facts["unreachable"] = use.unreached;
     task =
@@ -112,6 +113,8 @@ int rotate(const Common& common) {
           fmt::format("every device must answer, and device {} does not; nothing was changed",
                       fmt::join(use.unreached, ", ")));
     }
+    if (stage == Stage::kNone && !use.obstacle.empty())
+      throw std::runtime_error("nothing was changed. " + use.obstacle);
     cluster::write_machine_keys(config);
     if (!use.is_caught_up()) return ask_operator(common, config, stage, use);
     rotation.advance();

@@ -1,6 +1,6 @@
 #include "tools/cli/keys_in_use.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "core/config/deployment.h"
 #include "core/config/keys.h"
@@ -22,6 +22,7 @@ struct DeviceKeys {
   control::DeviceReport report;
 
   bool answered() const { return heads.ok() && !report.version.empty(); }
+  bool serves() const { return obstacle_in(heads.header) == Status::kOk; }
   bool admits(uint64_t root) const { return std::ranges::count(report.roots, root) > 0; }
 
   // None if that daemon has not connected since the device started.
@@ -36,6 +37,22 @@ struct DeviceKeys {
     const Head index = Head{} + daemon.index;
     if (daemon.kind == Kind::kAgent) return heads.of(index).tenancy.is_live();
     return control::last_heard({&report, 1}, Role::kManager, index).silence < control::kStalledAfter;
+  }
+
+  ManagerSet managers_at_work() const {
+    ManagerSet set;
+    for (unsigned index = 0; index < kMaxManagers; ++index)
+      set[index] = root_of({Kind::kManager, index}) && has_at_work({Kind::kManager, index});
+    return set;
+  }
+
+  // Those that would answer its next start.
+  ManagerSet ready_managers() const {
+    const Roll roll = Roll::of(heads.header);
+    ManagerSet set;
+    for (unsigned index = 0; index < kMaxManagers; ++index)
+      set[index] = roll.answers[index].ready != 0 && roll.answers[index].managers == roll.managers.value();
+    return set & managers_at_work();
   }
 };
 
@@ -88,6 +105,12 @@ class Inquiry {
       const auto at_work = [member](const DeviceKeys& device) { return device.has_at_work(member); };
       if (devices_that(at_work).empty()) use.away.insert(member);
     }
+    // A device that serves nobody has nothing to lose, and may be waiting for just these keys.
+    for (const DaemonId idle : devices_that(std::not_fn(&DeviceKeys::serves))) {
+      if (use.behind.contains(idle) && has_run()) return {.behind = {idle}};
+    }
+    if (has_run()) use.obstacle = obstacle_to(use.behind);
+    if (!use.obstacle.empty()) use.behind.clear();
     return use;
   }
 
@@ -104,6 +127,8 @@ class Inquiry {
     }
     return devices;
   }
+
+  bool has_run() const { return policy_.managers != Setting(); }
 
   std::vector<unsigned> unreached() const {
     std::vector<unsigned> indexes;
@@ -129,6 +154,42 @@ class Inquiry {
       }
     }
     return users;
+  }
+
+  // Whatever restarts waits for managers that are ready, and a manager is not ready meanwhile. A rotation
+  // restarts all of them, so it does not begin unless it could go on.
+  std::string obstacle_to(const Daemons& restarts) const {
+    const unsigned managers = std::max<unsigned>(policy_.managers.value(), config_.managers.size());
+    ManagerSet at_work;
+    ManagerSet ready;
+    for (const auto& [index, device] : devices_) {
+      at_work |= device.managers_at_work();
+      ready |= device.ready_managers();
+    }
+    for (unsigned index = 0; index < managers && at_work.count() < managers; ++index) {
+      if ((stage_ == Stage::kNone || restarts.contains({Kind::kManager, index})) &&
+          ManagerSet(ready).reset(index).count() < needed_to_read(managers)) {
+        return "A manager that restarts could not catch up. " + ask_for_all_but(at_work, managers);
+      }
+    }
+    for (const auto& [index, device] : devices_) {
+      const bool lacks_managers = device.ready_managers().count() < needed_to_read(managers);
+      if (lacks_managers && (!device.serves() || restarts.contains({Kind::kDevice, index}))) {
+        return fmt::format("Device {} cannot serve after a restart until enough managers are ready. {}",
+                           index, ask_for_all_but(device.ready_managers(), managers));
+      }
+      if (!device.serves()) return fmt::format("Device {} does not serve yet. See `tenure health`.", index);
+    }
+    return "";
+  }
+
+  static std::string ask_for_all_but(ManagerSet present, unsigned managers) {
+    std::vector<std::string> units;
+    for (unsigned index = 0; index < managers; ++index) {
+      if (!present[index]) units.push_back(fmt::format("tenure-manager@{}", index));
+    }
+    return fmt::format("Start {}, or a replacement, with the keys that this folder now has for it.",
+                       fmt::join(units, ", "));
   }
 
   // A device whose memory file has been removed would lose claims, as would an agent without its workers'
@@ -202,7 +263,7 @@ KeysInUse find_keys_in_use(const Config& config, const KeyRotation& rotation) {
   poll_until(control::kStalledAfter + 1s, kLookAgain, [&] {
     const Inquiry inquiry(config, rotation);
     use = inquiry.outcome();
-    return inquiry.is_settled();
+    return inquiry.is_settled() && use.obstacle.empty();
   });
   return use;
 }

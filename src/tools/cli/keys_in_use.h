@@ -15,8 +15,10 @@ struct KeysInUse {
   std::vector<unsigned> unreached;  // devices. Unless this is empty, nothing else is known
   Daemons behind;                   // those to restart next, with the files of this stage
   Daemons away;                     // hosts and managers that are not at work
+  // For the operator: why the next restart would stop the pool. Nobody is `behind` until that is mended.
+  std::string obstacle;
 
-  bool is_caught_up() const { return unreached.empty() && behind.empty(); }
+  bool is_caught_up() const { return unreached.empty() && behind.empty() && obstacle.empty(); }
 };
 
 // Throws if the pool shows that the admin folder is out of date, since its keys could shut a daemon out.

@@ -1,0 +1,81 @@
+"""Steps of the runbook, taken while a machine is away, that must leave the pool serving."""
+
+import json
+import shutil
+
+from faults import dead
+from harness import is_kept, kept_claim, wait_until
+from racks import reach_step_2, rotate_to_the_end
+
+
+def health(pool):
+    return pool.tenure("health", check=False).stdout
+
+
+def serves(rack):
+    return rack.status().get("devices", [{}])[0].get("state") == "serving"
+
+
+def test_a_rotation_names_no_restart_that_the_managers_could_not_confirm(start_rack):
+    rack = start_rack(hosts=1, devices=1, managers=3)
+    claim = kept_claim(rack.connect("h0"))
+
+    def rotate_without(*managers):
+        with dead(*(rack.daemons[f"m{index}"] for index in managers)):
+            wait_until(lambda: health(rack).count("has not been heard") == len(managers))
+            done = rack.tenure("keys", "rotate", "--json", check=False)
+        assert done.returncode == 1
+        assert all(f"tenure-manager@{index}," in done.stdout + done.stderr for index in managers)
+        return done
+
+    assert "nothing was changed" in rotate_without(2).stderr
+    reach_step_2(rack, "m0", "m1", "m2", "h0")
+    assert json.loads(rotate_without(2).stdout)["restart"] == []
+    rack.renew("m0", "m1", "m2", "h0")
+    rack.asks_for(3, "d0")
+    assert json.loads(rotate_without(1, 2).stdout)["restart"] == []
+    rotate_to_the_end(rack)
+    assert serves(rack) and is_kept(claim)
+
+
+def test_a_device_whose_address_was_edited_serves_after_a_reboot(start_rack):
+    rack = start_rack(hosts=1, devices=1, managers=1)
+    policy = rack.top / "m0/manager-0/policy.json"
+    rack.tenure("silence", "5s")
+    before = json.loads(policy.read_text())["devices"]
+    for name in ("admin", *rack.names):
+        file = rack.top / name / "cluster.toml"
+        file.write_text(file.read_text().replace('address = "127.0.0.1:', 'address = "localhost:'))
+    wait_until(
+        lambda: json.loads(policy.read_text())["devices"] != before, what="the server has its new name"
+    )
+    rack.power_off("d0")
+    rack.daemons["d0"].start()
+    wait_until(lambda: serves(rack))
+
+
+def test_a_dead_device_can_be_removed_after_a_power_cut_with_one_manager(start_rack):
+    rack = start_rack(hosts=1, devices=2, managers=1)
+    rack.tenure("ban", "h0")
+    for name in ("m0", "d0", "d1"):
+        rack.power_off(name)
+    rack.start("d0")
+    rack.start("m0")
+    wait_until(lambda: "until it has read device 1" in health(rack))
+    rack.tenure("device", "remove", 1, "--force")
+    wait_until(lambda: serves(rack))
+    assert rack.state_of(0) == "banned"
+
+
+def test_a_manager_is_ready_again_once_its_disk_is_back(configure, tmp_path):
+    cluster = configure().start()
+    manager, volume = cluster.managers[0], tmp_path / "volume"
+    cluster.tenure("silence", "5s")
+    with dead(manager):
+        shutil.move(manager.disk, volume)
+        manager.disk.symlink_to(volume)
+    cluster.tenure("silence", "6s")
+    volume.rename(tmp_path / "away")
+    wait_until(lambda: "cannot save the policy" in health(cluster))
+    (tmp_path / "away").rename(volume)
+    wait_until(lambda: "cannot save the policy" not in health(cluster))
