@@ -132,11 +132,18 @@ bool has_quick_gcm() {
          __builtin_cpu_supports("sse4.2");
 }
 
+// The library's own choice goes by what the processor has, even if the kernel has not turned that on.
+static void choose_code(IMB_MGR* calls) {
+  if (__builtin_cpu_supports("avx512f") || !has_quick_gcm()) return init_mb_mgr_auto(calls, nullptr);
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) return init_mb_mgr_avx2(calls);
+  __builtin_cpu_supports("avx") ? init_mb_mgr_avx(calls) : init_mb_mgr_sse(calls);
+}
+
 std::unique_ptr<Aead> aes_256_gcm(Aead::Way way) {
   const std::lock_guard no_forks(setting_up);
   static const IMB_MGR* const kCalls = [] {
     IMB_MGR* const calls = alloc_mb_mgr(0);
-    if (calls != nullptr) init_mb_mgr_auto(calls, nullptr);
+    if (calls != nullptr) choose_code(calls);
     require(calls != nullptr && imb_get_errno(calls) == 0, "intel-ipsec-mb cannot start");
     return calls;
   }();
