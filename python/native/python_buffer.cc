@@ -98,6 +98,20 @@ uint64_t contiguous_elements(const DlTensor& tensor) {
   return elements;
 }
 
+// PyTorch adds a slice's offset even to a null pointer, and lets a storage shrink under its tensors.
+bool lies_in_its_storage(py::handle tensor, std::span<std::byte> bytes) {
+  if (!py::hasattr(tensor, "untyped_storage")) return true;
+  try {
+    const py::object storage = tensor.attr("untyped_storage")();
+    const auto start = storage.attr("data_ptr")().cast<uintptr_t>();
+    const uintptr_t end = reinterpret_cast<uintptr_t>(bytes.data()) + bytes.size();
+    return start != 0 && end - start <= storage.attr("nbytes")().cast<size_t>();
+  } catch (const py::error_already_set& error) {
+    if (!error.matches(PyExc_RuntimeError)) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 void PythonBuffer::Release::operator()(Py_buffer* view) const {
@@ -145,6 +159,8 @@ void PythonBuffer::open_buffer(py::handle object) {
 }
 
 void PythonBuffer::open_tensor(py::handle object) {
+  if (py::hasattr(object, "is_neg") && py::bool_(object.attr("is_neg")()))  // which DLPack cannot say
+    throw py::value_error("the tensor's negation is still lazy: copy it first, as its resolve_neg() does");
   capsule_ = export_tensor(object);
   const bool versioned = PyCapsule_IsValid(capsule_.ptr(), "dltensor_versioned") != 0;
   const void* exported = PyCapsule_GetPointer(capsule_.ptr(), versioned ? "dltensor_versioned" : "dltensor");
@@ -162,7 +178,8 @@ void PythonBuffer::open_tensor(py::handle object) {
   const uint64_t bits = uint64_t{tensor.bits} * tensor.lanes;
   const uint64_t stored_bits = (flags & kPaddedToBytes) != 0 ? (bits + 7) / 8 * 8 : bits;
   const uint64_t size = (contiguous_elements(tensor) * stored_bits + 7) / 8;
-  if (tensor.data == nullptr && size > 0) {
+  if (size > 0 &&
+      (tensor.data == nullptr || !lies_in_its_storage(object, {tensor.data + tensor.byte_offset, size}))) {
     throw py::value_error(
         "the tensor has a shape but no memory, as one that is freed, fake or all zeros may");
   }

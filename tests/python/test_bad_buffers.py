@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import types
 
 import pytest
 from test_buffers import VersionedTensor
@@ -31,6 +32,30 @@ def test_a_tensor_with_a_shape_but_no_memory_is_refused(worker):
     for call in claim.write, claim.read_into:
         call(0, empty)
         with pytest.raises(ValueError, match="no memory"):
+            call(0, tensor)
+
+
+@pytest.mark.parametrize("kind", ["freed", "shrunk"])
+def test_a_slice_that_lies_outside_its_storage_is_refused(worker, kind):
+    claim, tensor = worker.claim(), VersionedTensor(bytearray(16), 4)
+    start, size = tensor.exported.data, 16
+    tensor.untyped_storage = lambda: types.SimpleNamespace(data_ptr=lambda: start, nbytes=lambda: size)
+    tensor.exported.data += 8
+    claim.write(0, tensor)
+    start, size = (0, 16) if kind == "freed" else (start, 15)
+    tensor.exported.data = start + 8
+    for call in claim.write, claim.read_into:
+        with pytest.raises(ValueError, match="no memory"):
+            call(0, tensor)
+
+
+def test_a_tensor_whose_negation_is_lazy_is_refused(worker):
+    claim, tensor = worker.claim(), VersionedTensor(bytearray(8), 4)
+    for call in claim.write, claim.read_into:
+        tensor.is_neg = lambda: False
+        call(0, tensor)
+        tensor.is_neg = lambda: True
+        with pytest.raises(ValueError, match="resolve_neg"):
             call(0, tensor)
 
 
