@@ -42,6 +42,7 @@ struct ManyReleases {
 // A transfer keeps its tenancy alive from inside the tenancy's channel, so the channels must be emptied.
 WorkerCore::~WorkerCore() {
   closed_ = true;
+  resume_accesses();
   turns_.close();
   claimer_.close();
   extents_.close();
@@ -53,6 +54,7 @@ WorkerCore::~WorkerCore() {
 void WorkerCore::update(const Grant& grant) {
   if (closed_) return;
   router_.update(grant);
+  resume_accesses();
   room_.regranted();
   when(devices_changed_)();
   for (const size_t device : members(router_.serving())) extents_.ring(device);
@@ -329,6 +331,7 @@ Job WorkerCore::inherit_accesses(Handle joined, Handle part) {
 
 Job WorkerCore::close(Duration timeout, Done<> done) {
   closed_ = true;
+  resume_accesses();
   refill_.close_all();
   turns_.close();
   claimer_.close();

@@ -69,6 +69,61 @@ int gravity(const Result<>& result) {
 
 }  // namespace
 
+class Accesses::Deferred final : public Cancellable, public std::enable_shared_from_this<Deferred> {
+ public:
+  Deferred(const Router& router, size_t device, Duration timeout, Done<> done, Start start)
+      : device_(device),
+        deadline_(router.runtime().now() + timeout),
+        done_(std::move(done)),
+        start_(std::move(start)),
+        limit_(router.runtime().at(deadline_,
+                                   [this, &router] { end(no_tenancy(router.grant().devices[device_])); })) {}
+
+  size_t device() const { return device_; }
+  bool waits() const { return done_ != nullptr; }
+
+  void start(Instant now) {
+    limit_ = {};
+    started_ = start_(std::max<Duration>(deadline_ - now, 0s),
+                      [self = shared_from_this(), done = std::exchange(done_, nullptr)](
+                          Result<> result) mutable { done(std::move(result)); });
+  }
+  void cancel() override {
+    end(interrupted());
+    if (const auto started = started_.lock()) started->cancel();
+  }
+
+ private:
+  void end(Error error) {
+    if (waits()) std::exchange(done_, nullptr)(std::move(error));
+  }
+
+  const size_t device_;
+  const Instant deadline_;
+  Done<> done_;
+  Start start_;
+  Runtime::Timer limit_;
+  Cancel started_;
+};
+
+bool Accesses::awaits_tenancy(size_t device) const {
+  const Ticket& ticket = router_.grant().devices[device];
+  return !router_.tenancy(device) && !closed_ && !ticket.removed && ticket.obstacle != Status::kBanned;
+}
+
+Cancel Accesses::defer(size_t device, Duration timeout, Done<> done, Start start) const {
+  if (deferred_.size() == deferred_.capacity()) std::erase_if(deferred_, std::not_fn(&Deferred::waits));
+  return deferred_.emplace_back(
+      std::make_shared<Deferred>(router_, device, timeout, std::move(done), std::move(start)));
+}
+
+void Accesses::resume_accesses() {
+  for (const std::shared_ptr<Deferred>& access : std::exchange(deferred_, {})) {
+    if (!access->waits()) continue;
+    awaits_tenancy(access->device()) ? deferred_.push_back(access) : access->start(router_.runtime().now());
+  }
+}
+
 Cancel Accesses::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
                         Done<> done) const {
   check_bounds(*handle, offset, buffer);
@@ -112,6 +167,11 @@ Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeo
   if (closed_) return fail(done, worker_closed());
   const size_t device = device_at(pool_address, length);
   const Ticket& ticket = router_.grant().devices[device];
+  if (awaits_tenancy(device)) {
+    return defer(device, timeout, std::move(done), [=, this](Duration left, Done<> later) {
+      return access_raw(pool_address, buffer, left, std::move(later));
+    });
+  }
   if (!router_.tenancy(device)) return fail(done, no_tenancy(ticket));
   const Address address{pool_address - ticket.first_block * kBlockBytes};
   RawRuns runs{{0, {address, length}}};
@@ -145,6 +205,7 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
                                   Done<> done, bool patient) const {
   absl::InlinedVector<std::pair<size_t, RawRuns>, 1> by_device;
   std::optional<Error> error;
+  std::optional<size_t> awaited;
   uint64_t position = 0;
   for (const auto& [permit, offset, length] : runs) {
     if (offset > kBlockBytes || length > kBlockBytes - offset) {
@@ -154,7 +215,8 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
     if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
       throw std::invalid_argument("that is not a claim's permit");
     const size_t device = device_at(permit.block * kBlockBytes, kBlockBytes);
-    if (!error) error = closed_ ? worker_closed() : obstacle_to(permit, device);
+    if (awaits_tenancy(device)) awaited = device;
+    if (!error && awaited != device) error = closed_ ? worker_closed() : obstacle_to(permit, device);
     auto* own = std::ranges::find(by_device, device, &std::pair<size_t, RawRuns>::first);
     if (own == by_device.end()) own = &by_device.emplace_back();
     own->first = device;
@@ -167,6 +229,12 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
                                             position, buffer.size()));
   }
   if (error) return fail(done, *error);
+  if (awaited) {
+    return defer(*awaited, timeout, std::move(done),
+                 [=, this, all = std::vector(runs.begin(), runs.end())](Duration left, Done<> later) {
+                   return access_permitted(all, buffer, patient ? timeout : left, std::move(later), patient);
+                 });
+  }
   const Deadline deadline{deadline_after(timeout).at, timeout, patient};
   const auto begin = [&](size_t index, Done<> each) {
     auto& [device, own] = by_device[index];

@@ -30,7 +30,17 @@ class Accesses {
   Cancel access_permitted(std::span<const PermitRun> runs, const Buffer& buffer, Duration timeout,
                           Done<> done, bool patient = false) const;
 
+ protected:
+  // For when the worker has a new grant, or has been closed.
+  void resume_accesses();
+
  private:
+  class Deferred;
+  using Start = absl::AnyInvocable<Cancel(Duration left, Done<>)>;
+
+  // As when the device was away while the worker joined.
+  bool awaits_tenancy(size_t device) const;
+  Cancel defer(size_t device, Duration timeout, Done<> done, Start start) const;
   Deadline deadline_after(Duration timeout) const { return {router_.runtime().now() + timeout, timeout}; }
   // Throws unless those bytes of the pool lie within one device.
   size_t device_at(uint64_t pool_address, uint64_t length) const;
@@ -39,6 +49,7 @@ class Accesses {
   const Router& router_;
   HoldingLedger& ledger_;
   const bool& closed_;
+  mutable std::vector<std::shared_ptr<Deferred>> deferred_;
 };
 
 }  // namespace tenure::worker
