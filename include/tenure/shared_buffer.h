@@ -13,7 +13,7 @@ class SharedBuffer {
  public:
   SharedBuffer() = default;
 
-  // New zeros. A forked child shares them with its parent. Throws std::system_error if the system has none.
+  // New zeros. A forked child cannot read into them. Throws std::system_error if the system has none.
   static SharedBuffer make(size_t size);
   // The caller's own memory, which must stay mapped while the result lives. The descriptor may be closed.
   // The whole file is given its pages now. Throws std::invalid_argument unless `bytes` are a shared and

@@ -41,6 +41,8 @@ static void claims_are_written_read_and_released(tenure_worker* worker) {
   CHECK(tenure_claim_writev(claim, 7, parts, 3, WAIT) == TENURE_OK);
   CHECK(tenure_claim_readv(claim, 8, parts, 1, WAIT) == TENURE_OK && strcmp(text, "heLoh") == 0);
   CHECK(tenure_claim_writev(claim, 7, parts, 4, WAIT) == TENURE_BAD_ARGUMENT);
+  const struct iovec wrapping[] = {{text, 1}, {text, SIZE_MAX}};
+  CHECK(tenure_claim_writev(claim, 7, wrapping, 2, WAIT) == TENURE_BAD_ARGUMENT);
 
   uint64_t count = 0;
   bool released = false;

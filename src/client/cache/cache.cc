@@ -8,6 +8,7 @@
 #include "client/cache/reading.h"
 #include "client/cache/sharing/shared_space.h"
 #include "client/cache/writing.h"
+#include "client/worker/middle/buffer.h"
 #include "core/config/config.h"
 
 namespace tenure {
@@ -170,7 +171,10 @@ void Cache::set_many(std::span<CacheSet> items, CacheGroup group) {
 }
 
 void Cache::get_many(std::span<CacheGet> items) {
-  for (const CacheGet& item : items) check_key(item.key);
+  for (const CacheGet& item : items) {
+    check_key(item.key);
+    std::ranges::for_each(item.parts, worker::check_target);
+  }
   cache::Call::run(parts_->options, [&] {
     if (parts_->shared) return parts_->shared->get(parts_->host(), items);
     cache::get_values(parts_->host(), parts_->options, items);

@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "client/library/cancellation.h"
-#include "core/net/regions.h"
+#include "core/base/regions.h"
 
 namespace tenure {
 namespace {
@@ -20,6 +20,7 @@ constexpr std::string_view kWhat = "cannot share that memory";
 
 // Otherwise the device would have to pay for them, and so refuses.
 void give_pages(const Fd& file, off_t size) {
+  const SignalsHeldOff held_off;  // older kernels undo all of it at each one
   while (fallocate(file.get(), 0, 0, size) != 0) {
     if (errno != EINTR) throw_errno(kWhat);
   }
@@ -69,7 +70,7 @@ SharedBuffer SharedBuffer::make(size_t size) {
   };
   const auto parts = std::make_shared<Parts>(Parts{Mapping(file, size), nullptr});
   parts->mapping.populate();
-  parts->region = net::add_region(std::move(file), 0, parts->mapping.bytes());
+  parts->region = add_region(std::move(file), 0, parts->mapping.bytes(), /*is_private=*/true);
   SharedBuffer buffer;
   buffer.bytes_ = parts->mapping.bytes();
   buffer.keeper_ = parts;
@@ -93,7 +94,7 @@ SharedBuffer SharedBuffer::of_file(int fd, std::span<std::byte> bytes) {
   give_pages(file, status.st_size);
   SharedBuffer buffer;
   buffer.bytes_ = bytes;
-  buffer.keeper_ = net::add_region(std::move(file), *offset, bytes);
+  buffer.keeper_ = add_region(std::move(file), *offset, bytes);
   return buffer;
 }
 

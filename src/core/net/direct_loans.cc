@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kLeastDirect = 16 << 10;
 constexpr size_t kLeastPart = kBlockBytes / kMostSpots;  // on average
 constexpr Duration kLookInterval = 1s;
+constexpr Duration kReachHolds = 50ms;
 // After a break, which the region's pages may have caused.
 constexpr Duration kRest = 1s;
 
@@ -24,14 +25,12 @@ bool all_parts(const Loan& loan, const auto& is_good) {
 }  // namespace
 
 DirectLoans::DirectLoans(Runtime& runtime, Pipe& pipe)
-    : runtime_(runtime), socket_(pipe.socket()), board_(pipe.ring()->board()) {
-  board_->reach = reachable_cores();
-}
+    : runtime_(runtime), socket_(pipe.socket()), board_(pipe.ring()->board()) {}
 
 DirectLoans::~DirectLoans() {
   if (!process_.is_this() || lent_.empty()) return;
   revoke_if([](const Lent& /*lent*/) { return true; });
-  for (const std::shared_ptr<Region>& region : windows_) {
+  for (const std::shared_ptr<SharedRegion>& region : windows_) {
     if (region) region->rests_until = runtime_.now() + kRest;
   }
 }
@@ -52,11 +51,21 @@ bool DirectLoans::send_lifeline() try {
   return false;  // the ring needs no descriptor
 }
 
+void DirectLoans::follow_cpu_set() {
+  if (runtime_.now() < reach_holds_until_) return;
+  reach_holds_until_ = runtime_.now() + kReachHolds;
+  const cpu_set_t reach = reachable_cores();
+  if (CPU_EQUAL(&reach, &board_->reach)) return;
+  board_->reach = reach;
+  outdated_.set();
+}
+
 std::optional<Spot> DirectLoans::spot_of(ByteView part) {
   for (uint32_t window = 0; window < windows_.size(); ++window) {
-    const Region* const region = windows_[window].get();
+    const SharedRegion* const region = windows_[window].get();
     if (region == nullptr || !region->holds(part)) continue;
-    if (board_->windows[window].answer != Board::Answer::kMapped) return std::nullopt;
+    follow_cpu_set();
+    if (board_->windows[window].answer != Board::Answer::kMapped || outdated_[window]) return std::nullopt;
     return Spot{static_cast<uint64_t>(part.data() - region->bytes.data()), static_cast<uint32_t>(part.size()),
                 window};
   }
@@ -65,8 +74,9 @@ std::optional<Spot> DirectLoans::spot_of(ByteView part) {
 }
 
 void DirectLoans::offer(ByteView part) {
-  std::shared_ptr<Region> region = region_of(part);
+  std::shared_ptr<SharedRegion> region = region_of(part);
   if (!region || runtime_.now() < region->rests_until.load()) return;
+  follow_cpu_set();
   withdraw_unwanted();
   const size_t window = std::ranges::find(windows_, nullptr) - windows_.begin();
   // An offer keeps its file's memory for as long as the device is away.
@@ -77,6 +87,7 @@ void DirectLoans::offer(ByteView part) {
       std::ranges::any_of(std::views::iota(size_t{0}, windows_.size()), is_unanswered))
     return;
   if (!lifeline_.fd() && !send_lifeline()) return;
+  outdated_.reset(window);
   board_->windows[window].offset = region->offset;
   board_->windows[window].size = region->bytes.size();
   board_->windows[window].answer = Board::Answer::kNone;
@@ -93,10 +104,10 @@ void DirectLoans::withdraw_unwanted() {
   uint64_t named = 0;
   for (const Lent& lent : lent_) named |= lent.windows;
   for (size_t window = 0; window < windows_.size(); ++window) {
-    std::shared_ptr<Region>& region = windows_[window];
+    std::shared_ptr<SharedRegion>& region = windows_[window];
     const Board::Answer answer = board_->windows[window].answer;
     if (!region || answer == Board::Answer::kNone || (named >> window & 1) != 0) continue;
-    if (answer == Board::Answer::kMapped && !region->ended) continue;
+    if (answer == Board::Answer::kMapped && !region->ended && !outdated_[window]) continue;
     region->rests_until = runtime_.now() + kRest;
     if (tell(window, {})) region.reset();
   }

@@ -1,14 +1,15 @@
 // A worker's end of one ring's direct requests: the regions that it has offered, and the loans that are out.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <optional>
 
 #include "core/base/owning_process.h"
+#include "core/base/regions.h"
 #include "core/base/unforked_fd.h"
 #include "core/net/direct.h"
 #include "core/net/pipe.h"
-#include "core/net/regions.h"
 #include "core/runtime/loan.h"
 #include "core/runtime/runtime.h"
 
@@ -44,6 +45,7 @@ class DirectLoans {
   void offer(ByteView part);
   bool tell(size_t window, const Fd& file) const;
   void withdraw_unwanted();
+  void follow_cpu_set();
   void revoke_if(const auto& is_meant);
 
   Runtime& runtime_;
@@ -51,7 +53,10 @@ class DirectLoans {
   const std::shared_ptr<Board> board_;
   const OwningProcess process_;
   UnforkedFd lifeline_;
-  std::array<std::shared_ptr<Region>, std::tuple_size_v<decltype(Board::windows)>> windows_;
+  std::array<std::shared_ptr<SharedRegion>, std::tuple_size_v<decltype(Board::windows)>> windows_;
+  // Offered under another CPU set, so that a copy might be out of reach.
+  std::bitset<std::tuple_size_v<decltype(Board::windows)>> outdated_;
+  Instant reach_holds_until_;
   std::deque<Lent> lent_;
   uint8_t next_leash_ = 0;
   std::optional<Runtime::Timer> next_look_;

@@ -10,6 +10,8 @@
 #define TENURE_HAS_LEASH
 #endif
 
+#include <thread>
+
 #include "core/net/spinner.h"
 
 namespace tenure::net {
@@ -28,11 +30,26 @@ bool with_affinity(const cpu_set_t& cores, const auto& step) {
   return result;
 }
 
-// Once this thread has run on a core, whichever ran there before has been preempted.
+// The kernel remembers an affinity that is put back as the thread's own wish, so a program's thread would no
+// longer follow its CPU set. False if no thread can be started.
+bool on_another_thread(const auto& step) try {
+  const SignalsHeldOff held_off;
+  std::thread(step).join();
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
+// Once a thread has run on a core, whichever ran there before has been preempted.
 bool visit(unsigned core) {
   cpu_set_t there{};
   CPU_SET(core, &there);
-  return with_affinity(there, [core] { return sched_getcpu() == static_cast<int>(core); });
+  bool arrived = false;
+  const auto go = [&] {
+    arrived = with_affinity(there, [core] { return sched_getcpu() == static_cast<int>(core); });
+  };
+  if (!on_another_thread(go)) go();  // the call must end even so
+  return arrived;
 }
 
 }  // namespace
@@ -41,7 +58,9 @@ cpu_set_t reachable_cores() {
   cpu_set_t all;
   std::memset(&all, 0xff, sizeof all);
   cpu_set_t granted{};
-  with_affinity(all, [&granted] { return sched_getaffinity(0, sizeof granted, &granted) == 0; });
+  on_another_thread([&] {
+    with_affinity(all, [&granted] { return sched_getaffinity(0, sizeof granted, &granted) == 0; });
+  });
   return granted;
 }
 

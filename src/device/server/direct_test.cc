@@ -10,8 +10,8 @@
 #include <future>
 #include <random>
 
+#include "core/base/regions.h"
 #include "core/net/leash.h"
-#include "core/net/regions.h"
 #include "core/runtime/loan.h"
 #include "device/server/testing_pool.h"
 
@@ -191,7 +191,7 @@ class DirectTest : public PoolTest {
   }
 
   File file_{kBlockBytes};
-  std::shared_ptr<const void> region_ = net::add_region(Fd(dup(file_.fd.get())), 0, file_.bytes());
+  std::shared_ptr<const void> region_ = add_region(Fd(dup(file_.fd.get())), 0, file_.bytes());
   Word word_ = Word().passed_to(Owner::holder(kHead, Incarnation{1}, Slot{}));
   std::optional<Stall> stall_;
   std::optional<Channel> bulk_;
@@ -241,7 +241,7 @@ TEST_P(DirectTest, AStuckLoadHoldsUpNoRenewalNoOtherCopyAndNoFenceAndNeverGoesOn
   std::ranges::fill(file_.bytes(), kLater);
   renew();
   const File other(kBlockBytes, std::byte{2});
-  const auto others_region = net::add_region(Fd(dup(other.fd.get())), 0, other.bytes());
+  const auto others_region = add_region(Fd(dup(other.fd.get())), 0, other.bytes());
   ASSERT_TRUE(eventually(loop_, [&] {
     return call(*bulk_, Op::kLoad, Range{Address{}, 1}).ok() && bulk_->reach({.place = {other.bytes()}}) &&
            await(loop_, begin(Op::kStore, 0, {other.bytes()})).ok();
