@@ -62,7 +62,7 @@ def test_a_name_that_does_not_resolve_is_not_a_silent_device(one_cluster, tmp_pa
 
 
 # A seccomp filter: load the call's number; if it is the one, fail it; else allow it.
-REFUSING = """
+FILTER = """
 import ctypes, struct, sys, tenure, tenure.cache
 folder, number, error = sys.argv[1], *map(int, sys.argv[2:])
 steps = [(0x20, 0, 0, 0), (0x15, 0, 1, number), (6, 0, 0, 0x50000 | error), (6, 0, 0, 0x7FFF0000)]
@@ -70,6 +70,8 @@ program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for st
 libc = ctypes.CDLL(None)
 assert libc.prctl(38, 1, 0, 0, 0) == 0
 assert libc.prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(program)), 0, 0) == 0
+"""
+REFUSING = f"""{FILTER}
 try:
     tenure.connect(folder, 0, timeout=3).claim(timeout=3).write(0, bytes(1 << 20), timeout=3)
     print(tenure.cache.Cache(folder, 0, timeout=3).set("key", b"value"))
@@ -99,3 +101,23 @@ def test_a_refused_system_call_is_done_without_or_named(one_cluster, open_cache,
     done = python(REFUSING, one_cluster.dir, (NEEDLESS | NEEDED)[call], errno.EPERM)
     assert done.returncode == 0, done.stderr
     assert ("True" if call in NEEDLESS else "Operation not permitted") in done.stdout + done.stderr
+
+
+DROPPING = f"""{FILTER}
+owner, sibling = tenure.connect(folder, 0), tenure.connect(folder, 0)
+for _ in range(50):
+    permit = owner.claim().permit()
+    try:
+        sibling.store(0, b"late", permit=permit)
+    except tenure.NotOwner:
+        continue
+    sys.exit("a dropped claim's permit stored")
+"""
+
+
+@pytest.mark.release_only
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the calls' numbers are those of x86-64")
+@pytest.mark.xfail(reason="these failures go unhandled", raises=AssertionError)
+@pytest.mark.parametrize(("program", "call"), [(REFUSING, 318), (DROPPING, 18)], ids=["getrandom", "pwrite"])
+def test_a_refused_system_call_does_no_silent_harm(one_cluster, program, call):
+    assert python(program, one_cluster.dir, call, errno.EPERM).returncode == 0

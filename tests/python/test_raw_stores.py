@@ -147,6 +147,21 @@ def test_a_dropped_claims_permit_fails_in_a_sibling_that_joined_the_next_agent(c
         assert is_dead(permit, sibling)
 
 
+def test_a_permit_ends_as_its_claim_is_put_back(configure):
+    cluster = configure()
+    cuts = Cuts(cluster)
+    owner, sibling = cluster.start().connect(0), cluster.connect(0)
+    cluster.connect(1).claim(1).give(0, "gift")
+    claim, own = owner.accept("gift"), owner.claim(1)
+    permit, kept = claim.permit(), own.permit()
+    with pytest.raises(ValueError, match="accepted"):
+        own._put_back()
+    assert not is_dead(permit, sibling) and not is_dead(kept, sibling)
+    with cuts.cut("worker", owner.slot):
+        claim._put_back()
+        assert is_dead(permit, sibling)
+
+
 def test_a_drop_ends_the_permits_of_all_its_blocks_and_revives_none(configure):
     cluster = configure(hosts=1, size="1GiB")
     cuts = Cuts(cluster)

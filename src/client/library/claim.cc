@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "client/library/engine.h"
+#include "client/worker/extents/offering.h"
 
 namespace tenure {
 namespace {
@@ -150,6 +151,7 @@ void Claim::keep() {
 
 void Claim::put_back() {
   const auto begin = [this](WorkerCore& core, Timeout /*left*/, worker::Done<> done) {
+    if (worker::may_be_put_back(*holding_)) engine().dropped_permits().end(*holding_);
     core.extents().put_back(holding_);
     done(std::monostate());
     return worker::Cancel();

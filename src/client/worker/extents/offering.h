@@ -21,6 +21,10 @@ struct Origin {
     uint32_t end = 0;
     bool listed = false;  // an `accepted` record has its blocks
   };
+
+  inline bool may_be_put_back(const Holding& holding) {
+    return holding.extras && holding.extras->origin && !holding.extras->origin->joined;
+  }
   std::vector<Part> parts;
   offers::Offer offer;  // unless the claim is `joined` from others
   bool joined = false;
