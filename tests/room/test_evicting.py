@@ -118,3 +118,20 @@ def test_a_cache_pays_a_debt_once_however_many_threads_insert(configure, how):
         wait_until(lambda: len(sizes) > sizes_then + 1000)
     assert [each.result() for each in inserting] == [None] * 4
     assert min(sizes) > 2000
+
+
+def test_inserts_evict_next_to_nothing_while_others_alone_exceed_a_lowered_capacity(configure):
+    cluster = configure(size="128MiB").overcommit(False).start()
+    holder, worker = cluster.connect(0), cluster.connect(1)
+    firm = holder.claim(64, contiguous=True)
+    firm.release_blocks(range(8, 64))
+    firm.write(0, b"x" * 8 * BLOCK)
+    cache = Evicting(worker, [worker.claim(1, wait=True) for _ in range(20)])
+    for claim in cache:
+        claim.write(0, b"x" * BLOCK)
+    cluster.set_config("device", 0, memory_budget=4 * BLOCK)
+    wait_until(lambda: worker.pool_blocks == 4 and cluster.status()["free"] == 0)
+    cluster.managers[0].kill()  # or a share would soon stop it
+    for _ in range(10):
+        cache.put(1)
+    assert len(cache) >= 19

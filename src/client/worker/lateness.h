@@ -13,6 +13,9 @@
 
 namespace tenure::worker {
 
+// Late is not full: for this long, a device's silence is no ground for a refusal.
+inline constexpr Duration kShortStall = 500ms;
+
 class Lateness {
  public:
   // All of the worker's devices.

@@ -3,8 +3,7 @@
 
 #include <deque>
 
-#include "client/worker/testing.h"
-#include "daemons/manager/manager.h"
+#include "daemons/manager/testing_hosts.h"
 
 namespace tenure::manager {
 namespace {
@@ -58,6 +57,39 @@ TEST(FairShares, ACacheThatOncePausedInDebtIsAskedAgainBesideASmallNewcomer) {
     late.insert();
   }
   EXPECT_GE(late.held.size(), kBlocks / 2 * 9 / 10);
+}
+
+TEST(FairShares, AListenerThatWasBusyOnceIsAskedAgain) {
+  ManagedPool pool(1, 4096);
+  TestHost holder(pool, 0);
+  TestHost newcomer(pool, 1);
+  ASSERT_TRUE(holder.claim({4000}));
+  holder.listen();
+  holder.answers = false;
+  ASSERT_FALSE(newcomer.claim({.blocks = 600, .wait = true}, 2s));
+  holder.answers = true;
+  EXPECT_TRUE(newcomer.claim({.blocks = 600, .wait = true}, 3s));
+}
+
+TEST(FairShares, ACacheIsAskedForItsDeviceThoughItsHostIsFirmOnTheOther) {
+  ManagedPool pool(2, 2048);
+  TestHost plain(pool, 0);
+  TestHost cache(pool, plain);
+  TestHost newcomer(pool, 1);
+  ASSERT_TRUE(plain.claim({2048}) && cache.claim({2048}));
+  cache.listen();
+  EXPECT_TRUE(newcomer.claim({.blocks = 1100, .wait = true}, 3s));
+}
+
+TEST(FairShares, AShortRunIsGrantedBeforeAllOfItsPlaceIsFree) {
+  ManagedPool pool(1, 512);
+  TestHost holder(pool, 0);
+  TestHost waiter(pool, 1);
+  ASSERT_TRUE(holder.claim({512}));
+  holder.release_if([](PoolBlock block) { return block % 64 == 0; });
+  holder.is_in_use = [](PoolBlock block) { return block % 32 == 16; };
+  holder.listen();
+  EXPECT_TRUE(waiter.claim({.blocks = 2, .contiguous = true, .wait = true}, 3s));
 }
 
 }  // namespace

@@ -59,9 +59,9 @@ class TestHost {
   void join() {
     Grant grant;
     grant.head = agents_[0].identity().head;
+    grant.slot = beating_.running() ? Slot{} : Slot{1};
     for (size_t device = 0; device < agents_.size(); ++device) {
-      const Credential credential{
-          pool_.rigs[device].join(agents_[device], beating_.running() ? 0 : 1).identity()};
+      const Credential credential{pool_.rigs[device].join(agents_[device], raw(grant.slot)).identity()};
       const control::Site& site = pool_.sites[device];
       grant.devices.push_back({site.endpoint, device * site.blocks, site.blocks, credential});
     }

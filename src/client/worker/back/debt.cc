@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid
 constexpr Duration kAskAgain = 500ms;  // after a listener's last sign of life
+// Once it owes nothing, a worker in default is tried again after this long. One that still does not pay is
+// tried less often, since others give up blocks for claims that count on it.
+constexpr Duration kDefaultLasts = 2s;
+constexpr unsigned kMostDoublings = 2;
 
 }  // namespace
 
@@ -52,10 +56,13 @@ bool Debt::report_default() {
   if (std::exchange(evicted_, false)) evicted_at_ = runtime_.now();
   if (std::exchange(made_room_, false)) made_room_at_ = runtime_.now();
   review();
-  // A debt that merely lapses proves nothing, or the managers would count on it again and again.
-  if (share_.held() != held_in_default_) held_in_default_ = 0;
-  if (is_overdue()) held_in_default_ = share_.held();
-  return held_in_default_ > 0;
+  if (share_.held() != held_in_default_) held_in_default_ = defaults_ = 0;
+  if (is_overdue()) {
+    defaults_ += held_in_default_ > 0 && runtime_.now() >= default_until_ ? 1 : 0;
+    held_in_default_ = share_.held();
+    default_until_ = runtime_.now() + kDefaultLasts * (1 << std::min(defaults_, kMostDoublings));
+  }
+  return held_in_default_ > 0 && runtime_.now() < default_until_;
 }
 
 bool Debt::has_credit() const {

@@ -40,6 +40,8 @@ class Debt {
   std::optional<Instant> owes_since_;
   BlockCount paying_below_ = 0;     // holding no more than this shows that it is paying that debt
   BlockCount held_in_default_ = 0;  // when it last failed to: it is firm until that changes
+  Instant default_until_;           // or until then
+  unsigned defaults_ = 0;           // that have lapsed, with no change in between
   BlockCount unanswered_ = 0;       // of what its listener was asked for
   Instant ask_again_at_;
 };

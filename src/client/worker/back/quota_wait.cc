@@ -25,12 +25,20 @@ Task<Reply> read_quota(std::shared_ptr<DeviceTenancy> tenancy, Instant patient_u
   co_return reply;
 }
 
+// None has been away for longer than a short stall.
+bool all_may_answer(const Router& router) {
+  return std::ranges::all_of(members(router.serving() & ~router.answering()), [&](size_t device) {
+    return router.is_live(device) ? router.tenancy(device)->session.late_for() < kShortStall
+                                  : router.is_rejoining(device);
+  });
+}
+
 }  // namespace
 
 Task<QuotaWait::Prospect> QuotaWait::look(Want want, Instant end, std::map<size_t, BlockCount> earlier) {
   const BlockCount blocks = want.blocks;
   // The parts move only while every device answers.
-  if (router_.answering() != router_.serving()) co_return Prospect::kNone;
+  if (router_.answering() != router_.serving()) co_return Prospect::kUnknown;
   looked_ = router_.runtime().now();
   std::vector<std::pair<size_t, Task<Reply>>> readings;
   for (const size_t device : members(router_.serving())) {
@@ -43,7 +51,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want, Instant end, std::map<size_
   std::optional<size_t> place;
   for (auto& [device, task] : readings) {
     const Reply reply = co_await task;
-    if (!reply.ok()) co_return Prospect::kNone;
+    if (!reply.ok()) co_return Prospect::kUnknown;
     const auto reading = HeadReading::of(reply.payload);
     policy.merge(reading.quota());
     const BlockCount here = reading.held();
@@ -94,7 +102,9 @@ Task<bool> QuotaWait::await(Want want) {
     Task<Prospect> looking = look(want, end, {});
     const Prospect prospect = co_await looking;
     if (prospect == Prospect::kNow) co_return true;
-    again = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;
+    const bool may_come =
+        prospect == Prospect::kAfterAMove || (prospect == Prospect::kUnknown && all_may_answer(router_));
+    again = may_come && !routine && runtime.now() < end;
     if (again) co_await sleep(runtime, kQuotaLook * router_.devices());
   }
   refused_ = runtime.now();

@@ -29,7 +29,7 @@ class QuotaWait {
   Task<bool> may_be_above(BlockCount quota);
 
  private:
-  enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
+  enum class Prospect : uint8_t { kNone, kUnknown, kAfterAMove, kNow };
 
   // It tells the managers if a move would help. From `end` on it waits for no silent device.
   // `earlier` has what the host held on each device in a look that found too little of the quota left.

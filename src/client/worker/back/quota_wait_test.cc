@@ -81,6 +81,28 @@ TEST(QuotaWait, ADeviceThatFallsSilentDuringTheWaitForAMoveDelaysNoRefusalByASec
   }
 }
 
+TEST(QuotaWait, ABrokenLinkDuringTheWaitForAMoveCostsOnlyTime) {
+  control::TestPool pool;
+  std::string answer;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 1000));
+  split_a_quota_of_ten(pool);
+  core.claim({8}, 10s, [&](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); });
+  pool.pass(50ms);
+  pool.down[1] = true;
+  pool.pass(20ms);
+  pool.down[1] = false;
+  pool.reset_links();
+  pool.pass(100ms);
+  const device::Rig& rig = pool.rigs[0];
+  const Allotment part = Allotment().changed_to(5);
+  ASSERT_EQ(rig.manager.swap(rig.layout.policy.at(0) + offsetof(PolicyRecord, allotment), part.bits(),
+                             part.changed_to(8).bits()),
+            Status::kOk);
+  pool.pass(100ms);
+  EXPECT_EQ(answer, "granted");
+}
+
 TEST(QuotaWait, ReadingsOfASlowLinkAreAwaitedPastThePatience) {
   control::TestPool pool;
   WorkerCore core(pool);

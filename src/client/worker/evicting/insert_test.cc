@@ -498,6 +498,41 @@ TEST_F(SilentDevice, IsAskedOnceVictimsHaveStoppedHelping) {
   EXPECT_LE(cache.victims, 16);
 }
 
+// The cache fills the first device. The second is free, and has just become late.
+class RoomOnALateDevice : public testing::TestWithParam<Duration> {
+ protected:
+  RoomOnALateDevice() {
+    cache.fill({1});
+    for (const Handle& claim : cache.held) {
+      if (claim->tenancy->device == 1) cache.core.release(claim, 1s, [](const Result<bool>&) {});
+    }
+    std::erase_if(cache.held, [](const Handle& claim) { return claim->tenancy->device == 1; });
+    cache.pool.pass(300ms);
+    cache.pool.lag[1] = GetParam();
+    stalled = cache.core.router().tenancy(1)->session.reachable();
+    cache.pool.pass(5ms);
+    cache.pool.lag[1] = {};
+    EXPECT_FALSE(cache.core.router().is_prompt(1));
+  }
+
+  Cache cache{2};
+  Task<bool> stalled;
+};
+
+TEST_P(RoomOnALateDevice, IsUsedAsSoonAsThatAnswers) {
+  EXPECT_TRUE(cache.insert({1}));
+  while (!cache.core.router().is_prompt(1)) cache.pool.pass(1ms);
+  EXPECT_TRUE(cache.insert({1}));
+  EXPECT_EQ(cache.victims, 0);
+}
+
+TEST_P(RoomOnALateDevice, IsAwaitedByALargeInsert) {
+  EXPECT_TRUE(cache.insert({400}));
+  EXPECT_EQ(cache.victims, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stalls, RoomOnALateDevice, testing::Values(10ms, 100ms, 200ms));
+
 TEST(Insert, GetsItsVictimsBlocksFromADeviceThatAnswersButIsStillLate) {
   for (const BlockCount blocks : {1, 16}) {
     Cache cache(2);

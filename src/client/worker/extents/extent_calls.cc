@@ -253,6 +253,7 @@ Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeo
   const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
   accepting->provisional = provisional;
   accepting->looks_once = timeout == 0s;
+  accepting->hurries_at = runtime_.now() + std::max(timeout, kOneLook) / 2;
   accepting->deadline =
       runtime_.after(timeout == 0s ? kOneLook : timeout, [self = accepting.get()] { self->time_out(); });
   accepting_.push_back(accepting);
@@ -339,6 +340,12 @@ Task<> ExtentCalls::read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOff
   const uint64_t accepts = accepts_;
   std::optional<offers::Inbox> inbox =
       co_await offers::read_inbox(channel, session.layout(), session.identity().head);
+  if (!inbox && router_.is_prompt(tenancy->device)) {
+    // One broken link does not show that there is no offer, and a fence must be noticed.
+    const Reply probe = co_await channel.load(session.layout().header.start, sizeof(uint64_t));
+    session.should_retry(probe.status, probe.cause);
+    if (probe.ok()) inbox = co_await offers::read_inbox(channel, session.layout(), session.identity().head);
+  }
   ReadyOffers fresh{tenancy, inbox ? channel.links_opened() : 0, accepts, runtime_.now(),
                     channel.device_time()};
   if (ready.reader.lock() == tenancy && ready.link == fresh.link) {
@@ -372,6 +379,8 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   size_t place = 0;
   bool all_read = true;
   for (size_t device = 0; device < router_.devices(); ++device) {
+    if (now >= accepting->hurries_at && !router_.is_prompt(device)) continue;
+    all_read &= !router_.is_rejoining(device);
     if (!router_.answers(device)) continue;
     if (accepted_eras_ && !accepted_eras_->contains(router_.tenancy(device)->session.era())) continue;
     const ReadyOffers& ready = devices_[device].ready;

@@ -63,6 +63,7 @@ class ExtentCalls {
     const BlockCount most;
     OpenCall<Handle> call;
     Runtime::Timer deadline;
+    Instant hurries_at;  // from then on it passes over devices that are late
     bool provisional = false;
     bool looks_once = false;
     bool taking = false;

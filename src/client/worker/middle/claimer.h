@@ -31,8 +31,7 @@ class IdleBlocks {
 
 class Claimer final : private OpenOrder::Book {
  public:
-  // Late is not full: for this long, a device's silence is no ground for a refusal.
-  static constexpr Duration kPatience = 500ms;
+  static constexpr Duration kPatience = kShortStall;
   // A larger insert waits for a late device that has its victims. A smaller one ends others.
   static constexpr BlockCount kLargestImpatient = 16;
 
@@ -120,6 +119,7 @@ class Claimer final : private OpenOrder::Book {
   // alone says when to renew. It is never the ground for a refusal.
   BlockCount ceiling_ = 0;
   Instant ceiling_until_ = Instant::min();
+  DeviceSet unasked_;  // it ends sooner if one of these devices becomes prompt
   Instant swamped_until_ = Instant::min();
   bool closed_ = false;
 };

@@ -1,0 +1,91 @@
+// Calls that are made while one of two devices is silent, or has yet to give the worker its next tenancy.
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+
+namespace tenure::worker {
+namespace {
+
+// Another host fills both devices.
+class OneDeviceBehind : public testing::Test {
+ protected:
+  static constexpr BlockCount kBlocks = 64;
+
+  OneDeviceBehind() {
+    core.update(grant);
+    Grant others = grant;
+    others.head = Head{1};
+    for (const size_t device : {0, 1})
+      others.devices[device].credential = Credential{pool.rigs[device].worker(1).identity()};
+    other.update(others);
+    for (int count = 0; count < 2; ++count, pool.pass(10ms)) {
+      other.claim({kBlocks}, 1s,
+                  [this](Result<Handle> claim) { held[claim.value()->tenancy->device] = claim.value(); });
+    }
+  }
+  void fence() {
+    for (const device::Rig& rig : pool.rigs) {
+      const Fence order{rig.record(0).tenancy.number(), 0, Head{}, FenceCause::kOperator};
+      ASSERT_EQ(rig.manager.command(Op::kFence, order), Status::kOk);
+    }
+    next = grant;
+    for (const size_t device : {0, 1})
+      next.devices[device].credential = Credential{pool.rigs[device].worker(0).identity()};
+    grant.devices[0] = next.devices[0];
+    core.update(grant);
+  }
+  void give_from(size_t device) {
+    other.extents().give(held[device], 0, "tag", 60s, 1s,
+                         [](const Result<>& given) { EXPECT_TRUE(given.ok()); });
+    pool.pass(10ms);
+  }
+  auto note() {
+    return [this](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); };
+  }
+
+  control::TestPool pool;
+  Grant grant = grant_on_new_devices(pool, 2, kBlocks);
+  Grant next;
+  std::string answer;
+  WorkerCore core{pool};
+  WorkerCore other{pool};
+  std::array<Handle, 2> held;
+};
+
+TEST_F(OneDeviceBehind, AClaimWaitsForItsTenancyThere) {
+  other.release(held[1], 1s, [](const Result<bool>&) {});
+  fence();
+  core.claim({1}, 10s, note());
+  pool.pass(50ms);
+  core.update(next);
+  pool.pass(10ms);
+  EXPECT_EQ(answer, "granted");
+}
+
+TEST_F(OneDeviceBehind, ButOnlyAsLongAsForASilentDevice) {
+  fence();
+  core.claim({1}, 10s, note());
+  pool.pass(550ms);
+  EXPECT_NE(answer.find("refused (full)"), std::string::npos) << answer;
+}
+
+TEST_F(OneDeviceBehind, SoDoesAnAcceptThatLooksOnce) {
+  fence();
+  give_from(1);
+  core.extents().accept("tag", kBlocks, 0s, note());
+  pool.pass(20ms);
+  core.update(next);
+  pool.pass(10ms);
+  EXPECT_EQ(answer, "granted");
+}
+
+TEST_F(OneDeviceBehind, SuchAnAcceptPassesOverASilentOneInTime) {
+  give_from(0);
+  pool.down[1] = true;
+  core.extents().accept("tag", kBlocks, 0s, note());
+  pool.pass(100ms);
+  EXPECT_EQ(answer, "granted");
+}
+
+}  // namespace
+}  // namespace tenure::worker
