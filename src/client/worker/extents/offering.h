@@ -21,10 +21,6 @@ struct Origin {
     uint32_t end = 0;
     bool listed = false;  // an `accepted` record has its blocks
   };
-
-  inline bool may_be_put_back(const Holding& holding) {
-    return holding.extras && holding.extras->origin && !holding.extras->origin->joined;
-  }
   std::vector<Part> parts;
   offers::Offer offer;  // unless the claim is `joined` from others
   bool joined = false;
@@ -33,6 +29,10 @@ struct Origin {
   bool provisional = false;
   Entries rest;
 };
+
+inline bool may_be_put_back(const Holding& holding) {
+  return holding.extras && holding.extras->origin && !holding.extras->origin->joined;
+}
 
 // Withdraws the extent with those terms, if an operator has asked for its tag back.
 Task<> withdraw_if_asked(DeviceSession& session, offers::Terms terms);
