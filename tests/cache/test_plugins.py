@@ -434,6 +434,17 @@ def test_sglang_loses_the_tail_of_a_prompt_first(make_storage):
     assert [*map(storage.exists, PROMPT)] == HEAD_KEPT
 
 
+def test_sglang_loses_the_tail_of_a_prompt_first_in_all_of_its_pools(make_storage):
+    kv, indexer = HostPool(), HostPool()
+    kv.kv = indexer.kv = np.zeros((2, 3, 8 * kv.page_size, 2700), np.float16)  # a page is half of PAGE
+    storage = make_storage(kv, interface_v1=1, extra={"capacity": 2 * MIB})
+    storage.register_mem_host_pool_v2(indexer, "indexer")
+    for keys in PROMPT, list("wxyz"):
+        assert all(storage.batch_set_v2([transfer("indexer", keys)])["indexer"])
+        assert all(storage.batch_set_v1(keys, range(4 * len(keys))))
+    assert storage.batch_exists_v2(PROMPT, [transfer("indexer", "")]).kv_hit_pages == sum(HEAD_KEPT)
+
+
 def test_vllm_loses_the_tail_of_a_prompt_first(make_tier):
     tier, keys = make_tier(np.ones((1, PAGE), np.int8), capacity=2 * MIB), [*map(str.encode, PROMPT)]
     tier.touch(keys)
@@ -491,6 +502,24 @@ def test_sglang_groups_a_prompts_batches_and_ranks(make_storage, groups):
         for storage in ranks:
             assert all(storage.batch_set_v1([*keys], range(12), SimpleNamespace(prefix_keys=[*before])))
     assert groups == TWO_BATCHES_OF_TWO_RANKS
+
+
+def test_sglang_groups_a_prompts_kv_with_its_other_pools(make_hybrid, groups):
+    storage, _ = make_hybrid()
+    storage.batch_set_v2([transfer("indexer", PROMPT)])
+    for before, keys in [("", "abc"), ("abc", "def")]:
+        storage.batch_set_v1([*keys], range(12), SimpleNamespace(prefix_keys=[*before]))
+    storage.batch_set_v2([transfer("mamba", "f")])
+    storage.batch_set_v1(["z"], range(4))
+    assert groups == [(1, 0), (2, 1), (1, 2), (1, 0), (3, 0)]
+
+
+@pytest.mark.xfail(reason="a stage's keys name its own layers", raises=pytest.fail.Exception)
+def test_sglang_answers_a_lookup_for_the_pipeline_stage_that_it_names(make_storage):
+    first, second = (make_storage(interface_v1=1, pp_rank=rank, pp_size=2) for rank in range(2))
+    assert all(first.batch_set_v1(["a", "b"], range(8)) + second.batch_set_v1(["a"], range(4)))
+    if first.batch_exists(["a", "b"], SimpleNamespace(extra_info={"pp_rank": 1})) != 1:
+        pytest.fail("it answered for its own stage")
 
 
 def test_vllm_groups_a_prompts_batches(make_tier, groups):

@@ -47,11 +47,18 @@ class PromptCache(Cache):
         self._touch_head(keys, before)
         return [size is not None for size in reversed(sizes)]
 
-    def store(self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = ()) -> list[bool]:
+    def store(
+        self,
+        keys: Sequence[Key],
+        pages: Sequence[Buffer],
+        before: Sequence[Key] = (),
+        beside: Key = b"",
+    ) -> list[bool]:
+        """The pages join the batch that ended with the tokens `beside`, or else the one before them."""
         head = self._touch_head(keys, before)  # or the room for the tail might come from the head
         group = self._tokens_of(keys[-1]) if keys else b""
         own = self._tokens_of(keys[0]) if keys else b""  # other ranks' pages may come just before it
-        after = next((tokens for tokens in map(self._tokens_of, head) if tokens != own), b"")
+        after = beside or next((tokens for tokens in map(self._tokens_of, head) if tokens != own), b"")
         stored = self.set_many(zip(reversed(keys), reversed(pages), strict=True), group=group, after=after)
         self._touch_head(keys, before)
         return stored[::-1]

@@ -74,6 +74,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         # An SGLang that lacks that interface passes tensors, whatever the option says.
         self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
+        self._latest = threading.local()  # with which pages the thread's latest stores ended
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
 
@@ -118,7 +119,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
 
     def batch_set_v2(self, transfers: list[Any], extra_info: Any = None) -> dict[str, list[bool]]:
         return {
-            t.name: self._move(self._cache.store, t.name, t.keys or [], t.host_indices, extra_info)
+            t.name: self._move(self._store_other, t.name, t.keys or [], t.host_indices, extra_info)
             for t in transfers
         }
 
@@ -126,7 +127,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return self._move(self._cache.load, _KV, keys, host_indices, extra_info)
 
     def batch_set_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        return self._move(self._cache.store, _KV, keys, host_indices, extra_info)
+        return self._move(self._store_kv, _KV, keys, host_indices, extra_info)
 
     def get(self, key: str, target_location: Tensor = None, target_sizes: Any = None) -> Tensor | None:
         return self.batch_get([key], [target_location])[0]
@@ -225,9 +226,23 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         continues = how == last_how and len(so_far) < longest
         before = self._keys(name, prefix) if prefix else so_far if continues else []
         done = how(own, *pages, before)
+        if len(self._pools) > 1:  # a page needs its parts in all of them
+            tail_first = (key[_PREFIX:] for key in reversed(before + own))
+            self._cache.touch_many(self._keys(pool, [key])[0] for key in tail_first for pool in self._pools)
         if not prefix and len(keys) == _FULL_BATCH and all(done):
             vars(self._unfinished)[name] = how, prefix, before + own
         return done
+
+    def _store_other(self, keys: list[str], pages: list[Buffer], before: list[str]) -> list[bool]:
+        self._latest.other_pools_end = keys[-1][_PREFIX:] if keys else ""
+        return self._cache.store(keys, pages, before)
+
+    def _store_kv(self, keys: list[str], pages: list[Buffer], before: list[str]) -> list[bool]:
+        """Where SGLang stores a prompt's other pools first, its KV joins them on their device."""
+        end = vars(self._latest).pop("other_pools_end", "")
+        is_new = end != getattr(self._latest, "kv_end", None)
+        self._latest.kv_end = keys[-1][_PREFIX:] if keys else ""
+        return self._cache.store(keys, pages, before, beside=end if is_new else "")
 
     def _find(self, name: str, keys: list[str], extra_info: Any = None) -> list[bool]:
         if name not in self._pools:
