@@ -116,6 +116,7 @@ Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now
   record.after = owner_of(Caller::of(to.session_.identity));
   const size_t cost = sizeof(Waiting) + payload.size();
   size_t& spent = bytes_from_[raw(sender.head)];
+  if (spent + cost > kMostBytesEach) end_stalled_letters_of(sender.head, now);
   if (std::max(to.waiting_.size(), from->ended_.size()) >= kMostWaiting || spent + cost > kMostBytesEach)
     return Status::kNoMemory;
 
@@ -222,6 +223,28 @@ void PostOffice::tend(DeviceTime now) {
   const MutexLock lock(mutex_);
   for (const auto& [serial, box] : by_session_) {
     if (now >= box->moved_at_ + kLettersLapseAfter) end_waiting(*box);
+  }
+}
+
+// Or receivers that are paused would use up the allowance that the sender needs for the others.
+void PostOffice::end_stalled_letters_of(Head sender, DeviceTime now) {
+  if (now < searched_at_[raw(sender)] + kStalledAfter / 10) return;
+  searched_at_[raw(sender)] = now;
+  for (const auto& [serial, box] : by_session_) {
+    if (now < box->moved_at_ + kStalledAfter) continue;
+    for (auto next = box->waiting_.begin(); next != box->waiting_.end();) {
+      const auto letter = next++;
+      if (letter->label.from.head != sender || letter->being_read) continue;
+      if (!letter->begun) {
+        remove(*box, letter);
+        continue;
+      }
+      cut(*letter);
+      letter->note = Bytes();
+      letter->ranges = std::vector<Range>();
+      bytes_from_[raw(sender)] -= std::exchange(letter->cost, sizeof(Waiting)) - sizeof(Waiting);
+    }
+    note_news(*box);
   }
 }
 

@@ -20,6 +20,7 @@ class PostOffice {
  public:
   static constexpr size_t kMostWaiting = 4096;       // letters for one box
   static constexpr size_t kMostBytesEach = 8 << 20;  // in the notes and ranges of one host's waiting letters
+  static constexpr Duration kStalledAfter = 50ms;    // in which a receiver has taken nothing
 
   PostOffice(Lanes& lanes, Staging& staging, const Gate& gate, const Members& members, Table& table,
              Latency& latency, CacheArea& cache_area)
@@ -56,6 +57,7 @@ class PostOffice {
   std::optional<DeviceTime> send_piece(const Call& receiver, Waiting& letter, ReplyBuffer& reply);
 
   LetterBox* box_of(const Session& session) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void end_stalled_letters_of(Head sender, DeviceTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void stop_listening(LetterBox& box) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end_waiting(LetterBox& box) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void remove(LetterBox& box, Place letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -75,6 +77,7 @@ class PostOffice {
   std::map<uint64_t, LetterBox*> by_session_ ABSL_GUARDED_BY(mutex_);
   std::map<BoxAddress, LetterBox*> listening_ ABSL_GUARDED_BY(mutex_);
   std::array<size_t, kMaxHeads> bytes_from_ ABSL_GUARDED_BY(mutex_){};
+  std::array<DeviceTime, kMaxHeads> searched_at_ ABSL_GUARDED_BY(mutex_){};  // for each one's stalled letters
 };
 
 }  // namespace tenure::device
