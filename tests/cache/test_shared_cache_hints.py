@@ -10,7 +10,8 @@ import struct
 
 import pytest
 
-from harness import wait_until
+from faults import dead, paused
+from harness import wait_until, watch
 from sharing import WAITS_FOR_HOLDERS, first_host_no_member, spawn_member, start_members, start_sharing
 from values import KIB, MIB
 from wiretap import LETTERS, OPS, Link, Wiretap
@@ -162,3 +163,23 @@ def test_values_that_were_asked_for_while_their_holder_was_no_member_are_found(c
     with first_host_no_member(cluster):
         wait_until(lambda: hits(asker) == 0)
     wait_until(lambda: hits(asker) == len(KEYS))
+
+
+@pytest.mark.parametrize("late", [0, 1], ids=["holder", "asker"])
+def test_gets_go_on_hitting_while_one_host_has_yet_to_hear_of_a_removal(configure, open_member, late):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 0)
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    set_all(holder)
+    with paused(cluster.agents[late]):
+        cluster.tenure("device", "remove", 0)
+        assert not watch(lambda: hits(asker) < len(KEYS), 2)
+
+
+def test_values_whose_hints_lie_on_a_dead_device_are_found(configure, open_member):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 1)
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    set_all(holder)
+    with dead(cluster.devices[1]):
+        assert hits(asker) == len(KEYS)

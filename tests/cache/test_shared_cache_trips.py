@@ -1,5 +1,6 @@
 """What a shared get sends, counted on the wire."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -65,3 +66,20 @@ def test_a_remote_hit_adds_one_letter_each_way(tapped, open_cache):
     asked = [op for _, head, op in sent if head == 1]
     assert len(asked) <= 3 + 2 + 1 and asked == [LOAD] * (len(asked) - 1) + [LETTER]
     assert [op for _, head, op in sent if head == 0].count(LETTER) == 1
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core makes one thread")
+def test_a_get_that_threads_share_uses_its_keys_in_order(tapped, open_cache, monkeypatch):
+    asks, forward = [], wiretap.Link._forward
+
+    def note_keys(link, frame):
+        if (link.purpose, link.head, frame[4]) == (wiretap.LETTERS, 1, LETTER):
+            asks.append([frame[at : at + 16] for at in range(48, len(frame), 32)])
+        forward(link, frame)
+
+    holder, asker = (open_cache(tapped[0], head, shared=True, timeout=600) for head in range(2))
+    keys, buffers = KEYS[:8], [bytearray(1 << 20) for _ in range(8)]
+    assert all(holder.set_many(dict.fromkeys(keys, b"value")))
+    monkeypatch.setattr(wiretap.Link, "_forward", note_keys)
+    assert all(asker.touch_many(keys)) and all(asker.get_many_into(keys, buffers))
+    wait_until(lambda: asks[-1] == asks[0])

@@ -50,6 +50,8 @@ inline constexpr uint64_t kLeastHintBuckets = 1 << 16;
 // A part of the hash of each key in a shared namespace, so raising it clears the namespace. It never falls.
 // 0: this device has not been told.
 enum class ClearEpoch : uint64_t {};
+// Centuries from now. Devices refuse a higher one, which might leave no room for a clear.
+inline constexpr ClearEpoch kLastClearEpoch{uint64_t{3} << 62};
 inline constexpr uint64_t kClearEpochs = 1 << 20;  // namespaces that hash alike share one
 
 // A bit for each member that may hold shared values, even if its keeper does not listen just now.

@@ -87,7 +87,8 @@ void CacheArea::note_restore(Head witness, DeviceTime now) {
 }
 
 bool CacheArea::allows(const Caller& caller, const Cas& cas) const {
-  if (memory_.layout().clear_epochs.contains(cas.address)) return cas.desired >= cas.expect;
+  if (memory_.layout().clear_epochs.contains(cas.address))
+    return cas.desired >= cas.expect && cas.desired <= raw(kLastClearEpoch);
   return cas.desired == 0 || CacheHint(cas.desired).head() == caller.head;
 }
 

@@ -152,6 +152,16 @@ TEST_F(Letters, TakeBoundedMemory) {
   }
 }
 
+TEST_F(Letters, ToAStalledReceiverGiveWayWhenTheSendersAllowanceIsSpent) {
+  const std::string note(kMostNoteBytes, 'n');
+  begin_long_letter();
+  while (ann_.post(kBobs, note) == kOk) continue;
+  ann_.now += PostOffice::kStalledAfter;
+  EXPECT_EQ(ann_.post(kAnns, note), kOk);
+  EXPECT_EQ(parts(ann_), "EN");
+  EXPECT_EQ(parts(bob_), "C");
+}
+
 TEST_F(Letters, NothingIsReadOnceTheSenderHasHeardOfTheEnd) {
   std::atomic<bool> saw_secret = false;
   bob_.lane = Lane{1};
@@ -205,6 +215,7 @@ TEST_F(Letters, AHintNamesItsWriterAnEpochNeverFallsAndBothOutliveTheServer) {
   EXPECT_EQ(ann_.swap(layout.cache_hints.end(), 0, 0), kBadRequest);
   EXPECT_EQ(ann_.swap(layout.clear_epochs.start, 0, 5), kOk);
   EXPECT_EQ(ann_.swap(layout.clear_epochs.start, 5, 4), kDenied);
+  EXPECT_EQ(ann_.swap(layout.clear_epochs.start, 5, UINT64_MAX), kDenied);
   for (Correspondent* each : {&ann_, &bob_, &outsider_}) each->box.reset();
   open();
   const Client bob = connect(bob_.identity());

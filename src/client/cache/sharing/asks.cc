@@ -31,17 +31,39 @@ Asks::~Asks() {
 void Asks::send(Head holder, size_t device, std::span<Sought* const> keys) {
   const uint64_t ticket = lines_.loop().random();
   answers_.expect(ticket, holder, errand_, keys);
-  lines_.send(device, Op::kLetter, write_ask(ticket, holder, {errand_, prompt_.to_ullong()}, keys), this,
-              [this, ticket](const ReplyView& reply) {
-                if (reply.status != Status::kOk) answers_.give_up(ticket);
-              });
+  post(ticket, device, write_ask(ticket, holder, {errand_, prompt_.to_ullong()}, keys), true);
+}
+
+// A keeper may have left just that device, which is being removed.
+void Asks::post(uint64_t ticket, size_t device, const Bytes& letter, bool tries_another) {
+  unanswered_[ticket] = device;
+  lines_.send(device, Op::kLetter, letter, this, [=, this](const ReplyView& reply) {
+    const DeviceSet others = lines_.prompt().reset(device);
+    if (reply.status == Status::kMismatch && tries_another && others.any()) {
+      post(ticket, *members(others).begin(), letter, false);
+    } else if (reply.status != Status::kOk) {
+      answers_.give_up(ticket);
+    }
+  });
+}
+
+void Asks::on_delivery(size_t device, const Delivery& delivery, ByteView bytes) {
+  unanswered_.erase(delivery.ticket);
+  answers_.take(device, delivery, bytes);
+}
+
+void Asks::on_break(size_t device) {
+  answers_.cut_short(device);
+  for (const auto& [ticket, via] : unanswered_) {
+    if (via == device) answers_.give_up(ticket);
+  }
 }
 
 void Asks::finish(Switchboard& board) {
   while (!answers_.are_complete() && lines_.wait_for_letters(answers_.await_bytes())) continue;
   const bool devices_are_prompt = !answers_.await_bytes() && (prompt_ & ~lines_.prompt()).none();
   for (const Head silent : answers_.finish()) {
-    if (devices_are_prompt && !lines_.is_interrupted()) board.shun(silent);
+    if (devices_are_prompt && !lines_.is_interrupted()) board.shun(silent, lines_);
   }
 }
 

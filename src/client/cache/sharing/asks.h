@@ -22,15 +22,15 @@ class Asks : private Lines::Reader {
   void finish(Switchboard& board);
 
  private:
-  void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) override {
-    answers_.take(device, delivery, bytes);
-  }
-  void on_break(size_t device) override { answers_.cut_short(device); }
+  void post(uint64_t ticket, size_t device, const Bytes& letter, bool tries_another);
+  void on_delivery(size_t device, const Delivery& delivery, ByteView bytes) override;
+  void on_break(size_t device) override;
 
   Lines& lines_;
   const Errand errand_;
   const DeviceSet prompt_ = lines_.prompt();
   Answers answers_;
+  std::map<uint64_t, size_t> unanswered_;  // by ticket, the device through which each went
 };
 
 }  // namespace tenure::cache

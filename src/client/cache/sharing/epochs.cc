@@ -69,27 +69,25 @@ ClearEpoch Epochs::highest() const {
   return most;
 }
 
-ClearEpoch Epochs::unused() const { return epoch_after(highest(), latest_, lines_.loop().random()); }
-
 bool Epochs::all_have(ClearEpoch epoch) const {
   return std::ranges::all_of(seen_, [epoch](const auto& seen) { return seen.second >= epoch; });
 }
 
-std::optional<ClearEpoch> Epochs::present() {
-  const std::optional<ClearEpoch> epoch = agree();
+std::optional<ClearEpoch> Epochs::present(ClearEpoch known) {
+  const std::optional<ClearEpoch> epoch = agree(known);
   for (const auto& [device, seen] : seen_) lines_.compared(space_)[device] = epoch && all_have(*epoch);
   return epoch;
 }
 
-std::optional<ClearEpoch> Epochs::agree() {
+std::optional<ClearEpoch> Epochs::agree(ClearEpoch known) {
   const auto knows_none = [this] { return highest() == ClearEpoch{}; };
   lines_.wait();
-  if (!knows_none() && all_have(highest())) return highest();
+  if (!knows_none() && all_have(std::max(highest(), known))) return highest();
   ask(lines_.prompt());
   lines_.wait([this] { return seen_.empty(); });
   if (knows_none() && !seen_.empty()) {
     // On one device, so that hosts which begin together agree.
-    offer(seen_.begin()->first, unused());
+    offer(seen_.begin()->first, first_epoch(latest_, lines_.loop().random()));
     lines_.wait(knows_none);
   }
   if (knows_none()) return std::nullopt;
@@ -114,7 +112,9 @@ std::optional<ClearEpoch> Epochs::raise() {
   };
   lines_.wait([] { return true; });  // for those that are still being dialled
   const bool heard_all = all_answer();
-  const ClearEpoch next = unused();
+  const ClearEpoch next = epoch_after(highest(), latest_, lines_.loop().random());
+  if (next <= highest()) return std::nullopt;  // it has wrapped
+  lines_.compared(space_).reset();
   spread(next, true);
   // A device that has lost its memory meanwhile may have been told the old epoch.
   return heard_all && all_answer() && all_have(next) ? std::optional(next) : std::nullopt;

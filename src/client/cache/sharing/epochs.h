@@ -20,22 +20,22 @@ class Epochs {
   Epochs(const Epochs&) = delete;
   ~Epochs() { lines_.forget(this); }
 
-  // Waits, and tells the devices that are behind. Nothing if no device answers.
-  std::optional<ClearEpoch> present();
+  // Waits, and tells the devices that are behind. Nothing if no device answers. It asks them all before it
+  // gives one below `known`.
+  std::optional<ClearEpoch> present(ClearEpoch known = {});
   // The same, but it makes none where no device has one.
   void pass_on();
   // Begins a new one. Nothing unless every device has it.
   std::optional<ClearEpoch> raise();
 
  private:
-  std::optional<ClearEpoch> agree();
+  std::optional<ClearEpoch> agree(ClearEpoch known);
   Address address_on(size_t device) const;
   void ask(DeviceSet devices);
   void count_devices();
   void offer(size_t device, ClearEpoch epoch);
   void spread(ClearEpoch epoch, bool needed);
   ClearEpoch highest() const;
-  ClearEpoch unused() const;
   bool all_have(ClearEpoch epoch) const;
 
   Lines& lines_;

@@ -1,6 +1,7 @@
 #include "client/cache/sharing/hint_upkeep.h"
 
 #include "client/cache/sharing/epochs.h"
+#include "client/cache/sharing/hint_moves.h"
 #include "client/cache/sharing/hints.h"
 
 namespace tenure::cache {
@@ -75,7 +76,9 @@ void HintUpkeep::refresh_some() {
     if (has(hashes[at])) own.push_back(at);
   }
   doubted_ |= hints.publish(std::move(own));
-  if (raw(next_) >= index_.entries_used()) refreshing_.reset();
+  if (raw(next_) < index_.entries_used()) return;
+  refreshing_.reset();
+  if ((doubted_ & pool_).none()) doubted_ |= HintMoves::declare_over(lines_);
 }
 
 }  // namespace tenure::cache

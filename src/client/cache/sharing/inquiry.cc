@@ -24,10 +24,13 @@ class Inquiry {
         leads.push_back({at, known_holder ? Holders{*known_holder} : hints_.other_holders(at)});
     }
     guess_from_neighbours(leads);
-    follow(leads);
-    if (!known_holder) {
-      ask_around(leads);
+    for (bool asks_again = true; asks_again && !leads.empty();) {
+      const DeviceSet prompt = lines_.prompt();
+      for (Lead& lead : leads) lead.asked = 0;
       follow(leads);
+      if (!known_holder) ask_around(leads);
+      follow(leads);
+      asks_again = lines_.has_lost_any(prompt);  // and perhaps an ask with it
     }
     return std::move(found_at_);
   }
@@ -83,12 +86,20 @@ class Inquiry {
     return groups;
   }
 
-  void ask_around(std::vector<Lead>& leads) {
-    std::erase_if(leads, [this](const Lead& lead) { return !lead.has_left && !hints_.is_flagged(lead.key); });
-    std::vector<KeyHash> hashes(leads.size());
-    for (size_t at = 0; at < leads.size(); ++at) hashes[at] = keys_[leads[at].key].asked.hash;
+  void ask_around(std::span<Lead> leads) {
+    if (leads.empty()) return;
+    const bool may_be_moving = !board_.hint_moves().were_over(lines_);
+    if (may_be_moving) board_.hint_moves().look(lines_);
+    std::vector<Lead*> doubtful;
+    std::vector<KeyHash> hashes;
+    for (Lead& lead : leads) {
+      if (may_be_moving || lead.has_left || !hints_.is_loaded(lead.key) || hints_.is_flagged(lead.key)) {
+        doubtful.push_back(&lead);
+        hashes.push_back(keys_[lead.key].asked.hash);
+      }
+    }
     for (size_t at = 0; const Canvassed& key : canvass(lines_, board_, Errand::kFind, hashes)) {
-      Holders& holders = leads[at++].holders;
+      Holders& holders = doubtful[at++]->holders;
       for (const Head holder : key.holders) {
         if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
       }
@@ -98,7 +109,8 @@ class Inquiry {
   // A device that has one of the holder's hints has let it listen.
   std::optional<size_t> way_to(Head holder, std::span<Sought* const> keys) const {
     const DeviceSet prompt = lines_.prompt();
-    std::optional<size_t> way;
+    if (prompt.none()) return std::nullopt;
+    size_t way = *members(prompt).begin();
     for (const Sought* key : keys) {
       const size_t at = key - keys_.data();
       if (!prompt[hints_.device(at)]) continue;

@@ -23,19 +23,24 @@ class Lines::Line : private Link::Observer {
   Line(Lines& all, size_t device) : all_(all), device_(device) {}
 
   void follow(const Ticket& ticket) {
-    const std::optional<Credential> next = ticket.removed      ? std::nullopt
-                                           : ticket.credential ? ticket.credential
-                                                               : credential_;
+    if (ticket.removed) {
+      if (std::exchange(credential_, std::nullopt)) leave_at_ = all_.loop_.now() + kDeadAfter;
+      if (!link_) note_fresh_start();
+      return;
+    }
+    const std::optional<Credential> next = ticket.credential ? ticket.credential : credential_;
     const bool is_same = credential_ && next && credential_->identity.same_tenancy(next->identity);
     if (!is_same || endpoint_ != ticket.endpoint) hang_up(0s);
-    if (!is_same && all_.reader_ != nullptr) all_.reader_->on_fresh_start(device_);
+    if (!is_same) note_fresh_start();
     credential_ = next;
+    leave_at_ = Instant::max();
     endpoint_ = ticket.endpoint;
     layout_ = Layout(ticket.blocks);
   }
 
   void tend(Instant now) {
     if (!awaited_.empty() && is_silent_for(std::max(kDeadAfter, all_.waits_.timeout))) hang_up(0s);
+    if (now >= leave_at_) hang_up(0s);
     drop_letter();
     if (link_ || !credential_ || now < dial_at_) return;
     quiet_since_ = now;
@@ -75,6 +80,7 @@ class Lines::Line : private Link::Observer {
   }
 
   bool is_silent_for(Duration time) const { return all_.looked_at_ >= quiet_since_ + time; }
+  bool listens() const { return listening_; }
   bool is_prompt() const { return listening_ && (awaited_.empty() || !is_silent_for(all_.patience())); }
   bool has_handlers() const {
     return std::ranges::any_of(awaited_, [](const Awaited& awaited) { return awaited.handler != nullptr; });
@@ -116,6 +122,7 @@ class Lines::Line : private Link::Observer {
     if (payload.size() < sizeof(Delivery)) return hang_up(kDialAgainAfter);
     const auto delivery = read_as<Delivery>(payload);
     if (delivery.part != Delivery::Part::kEnded) in_letter_ = delivery.bytes_to_come > 0;
+    if (delivery.part == Delivery::Part::kNote && all_.on_word_from_) all_.on_word_from_(delivery.from.head);
     if (all_.reader_ != nullptr)
       all_.reader_->on_delivery(device_, delivery, payload.subspan(sizeof delivery));
   }
@@ -132,8 +139,7 @@ class Lines::Line : private Link::Observer {
     if (awaited.handler) awaited.handler(reply);
     if (awaited.owner == this) all_.compared_.clear();
     const bool has_listened = reply.status == Status::kOk || reply.status == Status::kDenied;
-    if (awaited.owner == this && has_listened && all_.reader_ != nullptr)
-      all_.reader_->on_fresh_start(device_);
+    if (awaited.owner == this && has_listened) note_fresh_start();
     // These two are about a letter's receiver.
     if (reply.status != Status::kOk && reply.status != Status::kMismatch && reply.status != Status::kNoMemory)
       on_close(reply.status, reply.cause);
@@ -141,7 +147,8 @@ class Lines::Line : private Link::Observer {
 
   void on_close(Status status, FenceCause /*cause*/) override {
     obstacle_ = status;
-    hang_up(is_refused() || status == Status::kFenced ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
+    hang_up(is_refused() ? kAskAgainAfter : listening_ ? 0s : kDialAgainAfter);
+    if (status == Status::kFenced) dial_at_ = Instant::max();  // until it has another tenancy
   }
 
   void hang_up(Duration rest) {
@@ -153,6 +160,11 @@ class Lines::Line : private Link::Observer {
     progress_.reset();
     listening_ = in_letter_ = false;
     if (all_.reader_ != nullptr) all_.reader_->on_break(device_);
+    if (!credential_) note_fresh_start();
+  }
+
+  void note_fresh_start() const {
+    if (all_.reader_ != nullptr) all_.reader_->on_fresh_start(device_);
   }
 
   Lines& all_;
@@ -166,12 +178,14 @@ class Lines::Line : private Link::Observer {
   std::optional<uint64_t> progress_;  // the link's, since the last whole frame either way
   Instant quiet_since_{};
   Instant dial_at_{};
+  Instant leave_at_ = Instant::max();  // a removed device, through which other hosts may ask a while longer
   Status obstacle_ = Status::kBroken;
   bool listening_ = false;
   bool in_letter_ = false;
 };
 
-Lines::Lines(Worker& worker, std::optional<unsigned> seat) : worker_(worker), seat_(seat) {}
+Lines::Lines(Worker& worker, std::optional<unsigned> seat, std::function<void(Head)> on_word_from)
+    : worker_(worker), seat_(seat), on_word_from_(std::move(on_word_from)) {}
 Lines::~Lines() = default;
 
 void Lines::follow_grant() {
@@ -203,6 +217,10 @@ DeviceSet Lines::prompt() const {
   DeviceSet found;
   for (const size_t device : members(in_pool_)) found[device] = lines_[device]->is_prompt();
   return found;
+}
+
+bool Lines::has_lost_any(DeviceSet devices) const {
+  return std::ranges::any_of(members(devices), [this](size_t device) { return !lines_[device]->listens(); });
 }
 
 const Layout& Lines::layout(size_t device) const { return lines_[device]->layout(); }

@@ -47,7 +47,8 @@ class Lines {
   };
 
   // `seat` is which of its slot's boxes this is. The keeper's has none.
-  Lines(Worker& worker, std::optional<unsigned> seat);
+  // `on_word_from` hears of every letter, also of one that comes too late for its call.
+  Lines(Worker& worker, std::optional<unsigned> seat, std::function<void(Head)> on_word_from = {});
   ~Lines();
 
   // Catches up with the agent and the devices, and dials where it has no connection.
@@ -59,7 +60,8 @@ class Lines {
   Head head() const { return grant_.head; }
   size_t devices() const { return lines_.size(); }  // with those that have been removed
   DeviceSet in_pool() const { return in_pool_; }
-  DeviceSet prompt() const;  // where it listens, and no reply is overdue
+  DeviceSet prompt() const;                    // where it listens, and no reply is overdue
+  bool has_lost_any(DeviceSet devices) const;  // of its connections to them
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
   Standing standing() const;
@@ -85,6 +87,7 @@ class Lines {
   net::Loop& loop() { return loop_; }
   Worker& worker() const { return worker_; }
   const Waits& waits() const { return waits_; }
+  Instant began() const { return began_; }
   Duration patience() const;  // on these links
 
  private:
@@ -95,6 +98,7 @@ class Lines {
 
   Worker& worker_;
   const std::optional<unsigned> seat_;
+  const std::function<void(Head)> on_word_from_;
   net::Loop loop_;
   net::Spinner spinner_;
   Grant grant_;

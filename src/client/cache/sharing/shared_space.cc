@@ -34,7 +34,7 @@ void take_back(std::span<CacheGet> items) {
 // Some of a call's keys, under one epoch.
 struct SharedSpace::Batch {
   // Sends for the hints.
-  Batch(Lines& borrowed, HostAccess& host, const KeyNames& under, Keys keys, size_t start, Hinted hinted,
+  Batch(Lines& borrowed, HostAccess& host, const KeyNames& under, Keys keys, size_t start, Aim aim,
         Duration patience)
       : lines(borrowed),
         board(host.switchboard()),
@@ -42,12 +42,12 @@ struct SharedSpace::Batch {
         names(under),
         first(start),
         count(std::min(kMostHintsAtOnce, keys.size() - start)),
-        hints(lines, sort_out(keys, hinted, patience)) {}
+        hints(lines, sort_out(keys, aim, patience)) {}
 
-  std::span<const KeyHash> sort_out(Keys keys, Hinted hinted, Duration patience) {
+  std::span<const KeyHash> sort_out(Keys keys, Aim aim, Duration patience) {
     for (size_t at = first; at < first + count; ++at) {
       const HashedKey name = names.shared(keys[at]);
-      const bool looks = hinted != Hinted::kAll && view.index;
+      const bool looks = aim == Aim::kFind && view.index;
       if (std::optional<Location> location = looks ? view.index->find(name, patience) : std::nullopt) {
         here.push_back({at, std::move(*location)});
       } else {
@@ -121,22 +121,25 @@ void SharedSpace::with_lines(HostAccess& host, const std::function<void(Lines&)>
 }
 
 void SharedSpace::open(HostAccess& host) {
-  with_lines(host, [this](Lines& lines) {
+  with_lines(host, [&](Lines& lines) {
     if (const std::optional<std::string> why = lines.refusal()) Error(Failure::kUnavailable, *why).raise();
     last_epoch_ = Epochs(lines, id_).present().value_or(ClearEpoch{});
+    host.switchboard().hint_moves().look(lines);  // or the first miss would ask every member
   });
 }
 
-size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Hinted hinted, const Step& finish,
+size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Aim aim, const Step& finish,
                                const Step& meanwhile) {
   size_t done = 0;
   if (keys.empty()) return done;
   with_lines(host, [&](Lines& lines) {
+    // After a clear that failed, a value may lie under an epoch that only one device has.
+    if (aim == Aim::kErase) lines.compared(id_).reset();
     // Any epoch that a device gives during the call will do for all of it.
     for (std::optional<ClearEpoch> confirmed;
          done < keys.size() && lines.prompt().any() && !lines.is_interrupted();) {
       const ClearEpoch epoch = confirmed.value_or(last_epoch_);
-      Batch batch(lines, host, KeyNames(options_, epoch), keys, done, hinted, options_.timeout / 2);
+      Batch batch(lines, host, KeyNames(options_, epoch), keys, done, aim, options_.timeout / 2);
       std::optional<Epochs> epochs;
       if (!confirmed) {
         epochs.emplace(lines, id_,
@@ -144,7 +147,7 @@ size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Hinted hinted, const
       }
       lines.loop().flush();
       if (meanwhile) meanwhile(batch);
-      if (epochs) confirmed = epochs->present();
+      if (epochs) confirmed = epochs->present(epoch);
       if (!confirmed) return;
       if (confirmed != epoch) {
         last_epoch_ = *confirmed;
@@ -160,13 +163,14 @@ size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Hinted hinted, const
 
 void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGroup& group) {
   for (CacheSet& item : items) item.stored = false;
-  in_batches(host, keys_of(items), Hinted::kAll, [&](Batch& batch) {
+  in_batches(host, keys_of(items), Aim::kSet, [&](Batch& batch) {
+    const DeviceSet unheard = batch.lines.in_pool() & ~batch.lines.prompt();  // so they may lack the epoch
     set_values(host, options_, batch.names, items.subspan(batch.first, batch.count), group);
     std::vector<size_t> stored;
     for (size_t at = 0; at < batch.count; ++at) {
       if (items[batch.first + at].stored) stored.push_back(at);
     }
-    const DeviceSet lacking = batch.hints.publish(std::move(stored));
+    const DeviceSet lacking = unheard | batch.hints.publish(std::move(stored));
     if (lacking.any() && batch.view.index) batch.view.index->header().lacking_hints |= lacking.to_ullong();
   });
 }
@@ -193,7 +197,7 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
     }
     load(batch, batch.arrivals(found));
   };
-  take_back(items.subspan(in_batches(host, keys_of(items), Hinted::kThoseNotHere, load_others, load_own)));
+  take_back(items.subspan(in_batches(host, keys_of(items), Aim::kFind, load_others, load_own)));
   host.count_gets(options_, host.view().index.get(), items, fetched);
 }
 
@@ -202,7 +206,8 @@ std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys ke
   const auto loadable = [&](Batch& batch, std::vector<OwnValue> values) {
     return loadable_among(host, batch.view, batch.lines.patience(), batch.names, keys, std::move(values));
   };
-  const auto find_own = [&](Batch& batch) { batch.here = loadable(batch, std::move(batch.here)); };
+  std::vector<OwnValue> own;
+  const auto find_own = [&](Batch& batch) { own = loadable(batch, batch.here); };
   const auto count_as_found = [&](Batch& batch, std::span<const OwnValue> values) {
     for (const auto& [at, location] : values) {
       if (use) batch.view.index->touch(location.entry);
@@ -210,14 +215,16 @@ std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys ke
     }
   };
   const auto finish = [&](Batch& batch) {
-    count_as_found(batch, batch.here);
+    // The wait for the epoch may have outlasted a stall.
+    if (own.size() < batch.here.size() && batch.lines.prompt() == batch.lines.in_pool()) find_own(batch);
+    count_as_found(batch, own);
     const std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
     for (size_t at = 0; at < found.size(); ++at) {
       if (found[at].finding == Finding::kThere) sizes[batch.elsewhere[at]] = found[at].size;
     }
     count_as_found(batch, loadable(batch, batch.arrivals(found)));
   };
-  in_batches(host, keys, Hinted::kThoseNotHere, finish, find_own);
+  in_batches(host, keys, Aim::kFind, finish, find_own);
   return sizes;
 }
 
@@ -242,13 +249,14 @@ std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys k
       if (const std::optional<Head> holder = holders[at]) heads[batch.elsewhere[at]] = raw(*holder);
     }
   };
-  in_batches(host, keys, Hinted::kThoseNotHere, finish, [&](Batch& batch) { roll = load_roll(batch.lines); });
+  in_batches(host, keys, Aim::kFind, finish, [&](Batch& batch) { roll = load_roll(batch.lines); });
   return heads;
 }
 
 std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys) {
   std::vector<std::optional<bool>> outcomes(keys.size());
-  in_batches(host, keys, Hinted::kAll, [&](Batch& batch) {
+  in_batches(host, keys, Aim::kErase, [&](Batch& batch) {
+    const bool all_agree = (batch.lines.in_pool() & ~batch.lines.compared(id_)).none();
     std::vector<bool> existed(batch.count);
     // While a slow round goes from host to host, a drain may take the value the other way.
     for (int rounds = 0; rounds < kMostErasureRounds; ++rounds) {
@@ -267,7 +275,7 @@ std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys)
       const bool was_quick = Instant::clock::now() < began + kBequestLingers;
       for (size_t at = 0; at < batch.count; ++at) {
         existed[at] = existed[at] || !found[at].holders.empty();
-        if (was_quick && found[at].all_answered) outcomes[batch.first + at] = existed[at];
+        if (all_agree && was_quick && found[at].all_answered) outcomes[batch.first + at] = existed[at];
       }
       if (was_quick || std::ranges::none_of(found, &Canvassed::all_answered)) return;
     }

@@ -25,14 +25,13 @@ class SharedSpace {
  private:
   struct Batch;
   using Step = std::function<void(Batch&)>;
-  enum class Hinted { kAll, kThoseNotHere };
+  enum class Aim { kFind, kSet, kErase };
 
   // Does nothing if the host has no slot, or no descriptor to spare.
   void with_lines(HostAccess& host, const std::function<void(Lines&)>& use, bool needs_latest_grant = false);
   // `finish` runs for each batch once its epoch is confirmed. `meanwhile` runs before that, for each attempt.
   // Returns how many keys were finished.
-  size_t in_batches(HostAccess& host, Keys keys, Hinted hinted, const Step& finish,
-                    const Step& meanwhile = {});
+  size_t in_batches(HostAccess& host, Keys keys, Aim aim, const Step& finish, const Step& meanwhile = {});
 
   const CacheOptions& options_;
   const NamespaceId id_;

@@ -15,6 +15,11 @@ std::optional<size_t> Switchboard::take_seat(const Interrupted& interrupted) {
   std::list<std::optional<size_t>>::iterator place;
   {
     const MutexLock lock(mutex_);
+    // A shunned holder's answer may be waiting there.
+    for (const auto& [holder, shunned] : shunned_) {
+      if (Instant::clock::now() < shunned.until && !std::exchange(seats_[shunned.seat].taken, true))
+        return shunned.seat;
+    }
     for (size_t seat = 0; seat < seats_.size(); ++seat) {
       if (!std::exchange(seats_[seat].taken, true)) return seat;
     }
@@ -64,7 +69,7 @@ Switchboard::Borrowed Switchboard::sit(Worker& worker, size_t seat) {
   absl::Cleanup undo = [&] { leave_seat(seat); };
   const MutexLock lock(mutex_);
   std::unique_ptr<Lines>& lines = seats_[seat].lines;
-  if (!lines) lines = std::make_unique<Lines>(worker, seat);
+  if (!lines) lines = std::make_unique<Lines>(worker, seat, std::bind_front(&Switchboard::pardon, this));
   std::move(undo).Cancel();
   return {lines.get(), {this, seat}};
 }
@@ -82,15 +87,22 @@ void Switchboard::close_idle() {
   }
 }
 
-void Switchboard::shun(Head holder) {
+void Switchboard::shun(Head holder, const Lines& asker) {
   const MutexLock lock(mutex_);
-  shunned_until_[holder] = Instant::clock::now() + kShunFor;
+  for (size_t seat = 0; seat < seats_.size(); ++seat) {
+    if (seats_[seat].lines.get() == &asker) shunned_[holder] = {Instant::clock::now() + kShunFor, seat};
+  }
+}
+
+void Switchboard::pardon(Head holder) {
+  const MutexLock lock(mutex_);
+  shunned_.erase(holder);
 }
 
 bool Switchboard::shuns(Head holder) {
   const MutexLock lock(mutex_);
-  const auto found = shunned_until_.find(holder);
-  return found != shunned_until_.end() && Instant::clock::now() < found->second;
+  const auto found = shunned_.find(holder);
+  return found != shunned_.end() && Instant::clock::now() < found->second.until;
 }
 
 }  // namespace tenure::cache

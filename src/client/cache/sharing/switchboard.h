@@ -5,7 +5,7 @@
 #include <list>
 #include <map>
 
-#include "client/cache/sharing/lines.h"
+#include "client/cache/sharing/hint_moves.h"
 #include "core/base/owning_process.h"
 
 namespace tenure::cache {
@@ -28,8 +28,11 @@ class Switchboard {
   // Closes the lines that only a past burst of calls needed.
   void close_idle();
 
-  void shun(Head holder);
+  // For a second, or until a letter of its shows that it was only a device that stalled.
+  void shun(Head holder, const Lines& asker);
   bool shuns(Head holder);
+
+  HintMoves& hint_moves() { return hint_moves_; }
 
  private:
   struct Seat {
@@ -38,17 +41,24 @@ class Switchboard {
     Instant left_at{};
   };
 
+  struct Shunned {
+    Instant until{};
+    size_t seat = 0;
+  };
+
   const OwningProcess process_;
+  HintMoves hint_moves_;
   Mutex mutex_;
   std::condition_variable changed_;
   std::array<Seat, kBoxesPerSlot> seats_ ABSL_GUARDED_BY(mutex_);
   // The callers that wait, the earliest first, each with the seat that it has been handed.
   std::list<std::optional<size_t>> queue_ ABSL_GUARDED_BY(mutex_);
-  std::map<Head, Instant> shunned_until_ ABSL_GUARDED_BY(mutex_);
+  std::map<Head, Shunned> shunned_ ABSL_GUARDED_BY(mutex_);
 
   std::optional<size_t> take_seat(const Interrupted& interrupted);
   Borrowed sit(Worker& worker, size_t seat);
   void leave_seat(size_t seat);
+  void pardon(Head holder);
 };
 
 }  // namespace tenure::cache

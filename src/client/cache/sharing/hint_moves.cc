@@ -1,0 +1,49 @@
+#include "client/cache/sharing/hint_moves.h"
+
+#include "client/cache/sharing/canvass.h"
+
+namespace tenure::cache {
+namespace {
+
+// A device joins once and leaves once, so this names the set.
+size_t changes_of(const Lines& lines) { return 2 * lines.devices() - lines.in_pool().count(); }
+
+KeyHash declaration(size_t changes, Head keeper) {
+  const uint64_t number = changes * kMaxHeads + raw(keeper);
+  return {number, number << 29};
+}
+
+}  // namespace
+
+DeviceSet HintMoves::declare_over(Lines& lines) {
+  if (lines.devices() == 1) return {};
+  const KeyHash hash = declaration(changes_of(lines), lines.head());
+  Hints hints(lines, {&hash, 1});
+  lines.wait();
+  return hints.publish({0});
+}
+
+bool HintMoves::were_over(const Lines& lines) {
+  const MutexLock lock(mutex_);
+  return changes_of(lines) == over_after_ && known_since_ <= lines.began();
+}
+
+void HintMoves::look(Lines& lines) {
+  if (were_over(lines) || lines.prompt() != lines.in_pool()) return;
+  const size_t changes = changes_of(lines);
+  const Roll roll = load_roll(lines);
+  if (!roll.is_whole) return;
+  std::vector<KeyHash> hashes(roll.others.size());
+  std::ranges::transform(roll.others, hashes.begin(), std::bind_front(declaration, changes));
+  Hints hints(lines, hashes);
+  lines.wait();
+  for (size_t at = 0; at < hashes.size(); ++at) {
+    if (!hints.names(at, roll.others[at]) && !hints.is_flagged(at)) return;
+  }
+  const MutexLock lock(mutex_);
+  if (changes <= over_after_) return;
+  over_after_ = changes;
+  known_since_ = lines.loop().now();
+}
+
+}  // namespace tenure::cache

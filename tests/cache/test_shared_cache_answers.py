@@ -1,0 +1,72 @@
+"""A shared cache vouches only for whole values, and blames nobody who is healthy."""
+
+import contextlib
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+import tenure
+from faults import dead
+from harness import wait_until
+from keepers import keeper_paused
+from sharing import start_members, start_sharing
+from values import MIB
+from wiretap import LETTERS, Link, Wiretap
+
+RUNG = bytes([16])  # a reply's status, as in docs/formats/wire.md
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_no_call_finds_a_value_that_has_lost_its_part_on_one_device(configure, open_cache, lost):
+    cluster = start_members(configure, hosts=1, devices=2, size="16MiB")
+    cache = open_cache(cluster, shared=True)
+    wait_until(lambda: cache.set("key", bytes(10 * MIB)))
+    with keeper_paused(cache):
+        with dead(cluster.devices[lost]):
+            cluster.devices[lost].wipe_memory()
+        cluster.wait_attached()
+        assert not cache.exists("key") and not cache.touch("key")
+        assert cache.get_into("key", bytearray(1)) is None
+
+
+def test_a_holder_whose_answer_was_only_held_up_is_not_shunned(configure, open_cache, monkeypatch):
+    cluster = configure(hosts=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        assert open_cache(cluster, shared=True).set("key", b"value")
+        hasty, patient = open_cache(cluster, 1, shared=True, timeout=1), open_cache(cluster, 1, shared=True)
+        answered, send = threading.Event(), Link._send
+
+        def note_answer(link, direction, peer, data):
+            send(link, direction, peer, data)
+            if (direction, link.head, link.purpose, data[4:5]) == ("replies", 1, LETTERS, RUNG):
+                answered.set()
+
+        monkeypatch.setattr(Link, "_send", note_answer)
+        with tap.condition("no replies", "worker", 0, LETTERS):
+            wait_until(
+                lambda: not hasty.exists("key") and any(line["op"] == "letter" for line in cluster.log())
+            )
+        wait_until(answered.is_set)
+        assert patient.exists("key")
+
+
+def test_a_banned_hosts_idle_keeper_stops_trying(configure, open_cache):
+    def rejected_listens():
+        return sum(line["op"] == "listen" for line in cluster.log("--rejected"))
+
+    cluster = start_members(configure, hosts=1)
+    assert open_cache(cluster, shared=True).set("key", b"value")
+    cluster.tenure("ban", 0)
+    time.sleep(7)  # for a probe, and then two tries
+    assert rejected_listens() < 2
+
+
+def test_a_refused_open_does_not_make_the_keeper_listen(one_cluster, open_cache):
+    private = open_cache(one_cluster)
+    with pytest.raises(tenure.Unavailable, match="no member"):
+        open_cache(one_cluster, shared=True, capacity=2 * MIB)
+    threads = Path(f"/proc/{private.stats().keeper_pid}/task").glob("*/comm")
+    assert "lender\n" not in [name.read_text() for name in threads]
