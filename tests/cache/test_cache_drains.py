@@ -42,7 +42,7 @@ def test_a_drained_devices_values_move_and_the_next_keeper_takes_them(configure,
     assert has_all(open_cache(cluster, 1, shared=True, timeout=WAITS_FOR_HOLDERS), values)
     cluster.tenure("device", "remove", 1)
     assert has_all(private, values) and has_all(shared, values)
-    wait_until(lambda: has_all(asker, values))  # test_open_sharing.py has the moment in which hints move
+    assert has_all(asker, values)
     assert private.stats().evictions == 0
     restart_keeper(cluster, private)
     assert has_all(private, values)
