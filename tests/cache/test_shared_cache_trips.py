@@ -33,14 +33,22 @@ def tapped(configure, monkeypatch):
         tap.close()
 
 
+def accesses_to_hints(cluster, op):
+    return sum((line["op"], line.get("area")) == (op, "cache-hints") for line in cluster.log("--head", 1))
+
+
+def open_asker(cluster, open_cache):
+    """Returns once its keeper has said that its hints are in place."""
+    asker = open_cache(cluster, 1, shared=True, timeout=600)
+    wait_until(lambda: accesses_to_hints(cluster, "cas"))
+    return asker
+
+
 def test_a_miss_of_256_keys_is_one_round_trip_to_each_device(tapped, open_cache):
     cluster, taps, sent = tapped
-    asker = open_cache(cluster, 1, shared=True, timeout=600)
+    asker = open_asker(cluster, open_cache)
+    earlier = accesses_to_hints(cluster, "load")
     sent.clear()
-
-    def hints_loaded():
-        return sum(line.get("area") == "cache-hints" for line in cluster.log("--head", 1))
-
     with ThreadPoolExecutor(1) as thread:
         with (
             taps[0].condition("no replies", "worker"),
@@ -48,7 +56,7 @@ def test_a_miss_of_256_keys_is_one_round_trip_to_each_device(tapped, open_cache)
             taps[2].condition("no replies", "worker"),
         ):
             sizes = thread.submit(asker.get_many_into, KEYS, [bytearray(1) for _ in KEYS])
-            wait_until(lambda: hints_loaded() == len(KEYS))
+            wait_until(lambda: accesses_to_hints(cluster, "load") == earlier + len(KEYS))
             before_any_reply = sorted(sent)
         assert sizes.result() == [None] * len(KEYS)
     assert sorted(sent) == before_any_reply
@@ -57,7 +65,7 @@ def test_a_miss_of_256_keys_is_one_round_trip_to_each_device(tapped, open_cache)
 
 def test_a_remote_hit_adds_one_letter_each_way(tapped, open_cache):
     cluster, _, sent = tapped
-    holder, asker = (open_cache(cluster, head, shared=True, timeout=600) for head in range(2))
+    holder, asker = open_cache(cluster, shared=True, timeout=600), open_asker(cluster, open_cache)
     values = {key: value_of(key, 1000) for key in KEYS}
     assert all(holder.set_many(values))
     buffers = [bytearray(1000) for _ in KEYS]
