@@ -155,9 +155,9 @@ TEST_F(Letters, TakeBoundedMemory) {
 TEST_F(Letters, ToAStalledReceiverGiveWayWhenTheSendersAllowanceIsSpent) {
   const std::string note(kMostNoteBytes, 'n');
   begin_long_letter();
-  while (ann_.post(kBobs, note) == kOk) continue;
+  while (ann_.post(kBobs, note, {}, 2) == kOk) continue;
   ann_.now += PostOffice::kStalledAfter;
-  EXPECT_EQ(ann_.post(kAnns, note), kOk);
+  EXPECT_EQ(ann_.post(kAnns, note, {}, 2), kOk);
   EXPECT_EQ(parts(ann_), "EN");
   EXPECT_EQ(parts(bob_), "C");
 }
