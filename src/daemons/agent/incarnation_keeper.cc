@@ -5,7 +5,7 @@
 namespace tenure::agent {
 namespace {
 
-// While beats get no answer, the link for commands keeps its place in the device's line. The link for beats
+// While beats get no answer, a dial for commands keeps its place in the device's line. The link for beats
 // dials beside it in case that place is lost: in haste while that may avert a fence, and later more slowly.
 // While the other link carries the beats, it waits its turn too.
 constexpr Duration kCommandsStay = 30s;
@@ -156,7 +156,7 @@ void IncarnationKeeper::beat_patiently() {
   const uint64_t beat = next_beat();  // a value stored twice could, by arriving late, look like no change
   const Duration unheard = sent - heard_ - rest_;
   const bool is_carried = commands_->is_open() && !commands_->seems_down(kBeatPatience) && !last_word_;
-  commands_->stay_in_line(kCommandsStay);
+  commands_->stay_in_line(commands_->is_open() ? std::nullopt : std::optional(kCommandsStay));
   beats_.stay_in_line(is_carried && !beats_.is_open() ? kHeardStay
                       : unheard > kHasteLasts         ? kUnheardStay
                                                       : 0s);
