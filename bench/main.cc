@@ -13,6 +13,7 @@
 #include "bench/table.h"
 #include "bench/worker_run.h"
 #include "core/base/text.h"
+#include "core/config/arguments.h"
 
 namespace tenure::bench {
 namespace {
@@ -274,6 +275,7 @@ int main(int argc, char** argv) {
   try {
     CLI::App app("Runs a workload on a cluster of its own, and exits with 0 only if every promise held.",
                  "tenure-bench");
+    tenure::cluster::refuse_empty_values(argc, argv);
     Arguments args;
     declare(app, args);
     try {

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "core/base/system.h"
+#include "core/base/text.h"
 #include "core/config/size.h"
 
 namespace tenure::cluster {
@@ -44,6 +45,10 @@ std::string_view advice(std::string_view text, unsigned line_number) {
   if (has("```")) return " (remove the Markdown fence)";
   if (has("“") || has("”") || has("‘")) return " (use straight quotes)";
   if (has("\u00A0")) return " (the line has a no-break space)";
+  const std::string value = line.substr(0, line.find('#')).erase(0, line.find('=') + 1);
+  for (const char* word : {"true", "false", "yes", "no", "on", "off", "y", "n"}) {
+    if (lower_case(trimmed(value)) == word) return " (write true or false, in lower case; text needs quotes)";
+  }
   if (has("=") && !has("\"") && !has("'")) return " (text and sizes need quotes, as in size = \"8TiB\")";
   return "";
 }

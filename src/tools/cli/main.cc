@@ -8,6 +8,7 @@
 #include <map>
 
 #include "core/base/system.h"
+#include "core/config/arguments.h"
 #include "core/config/toml.h"
 #include "tools/cli/command.h"
 
@@ -72,6 +73,7 @@ std::string explain(const CLI::App& root, const CLI::ParseError& error) {
 }
 
 int run(int argc, char** argv) {
+  cluster::refuse_empty_values(argc, argv);
   allow_many_files();  // a device has a few connections for each of up to 32,768 workers
   CLI::App root("Tenure tracks which host owns each block of a shared memory pool.", "tenure");
   root.set_version_flag("--version", "tenure " TENURE_VERSION);
