@@ -45,7 +45,7 @@ std::string which_device_is_missing(const cluster::Config& config, const control
     const cluster::DeviceConfig& device = config.devices[index];
     const control::Heads& heads = status.devices[index].heads;
     if (!heads.ok()) return fmt::format("device {} does not answer", index);
-    if (heads.id == device::kept_id(device.memory)) continue;
+    if (is_own(device, heads)) continue;
     throw std::runtime_error(fmt::format(
         "device {} of this pool already runs at {}, and `tenure up` did not start it from this folder", index,
         device.address));
@@ -83,6 +83,10 @@ Task<> until_none_is(Missing find_missing, Runtime& runtime, cluster::Config con
 }
 
 }  // namespace
+
+bool is_own(const cluster::DeviceConfig& device, const control::Heads& heads) {
+  return heads.id == device::kept_id(device.memory);
+}
 
 Task<> until_own_devices_answer(Runtime& runtime, cluster::Config config, Duration patience) {
   return until_none_is(which_device_is_missing, runtime, std::move(config), patience);

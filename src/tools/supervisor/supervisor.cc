@@ -268,6 +268,10 @@ void Supervisor::tend(Instant now) {
   if (!due.empty() && folder_is_usable_) stand_in_.remember_keys(config_);
 }
 
+bool Supervisor::has_given_up(DaemonId daemon) const {
+  return !supervised_.contains(daemon) || supervised_.at(daemon).start == Instant::max();
+}
+
 void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
   const Spelling& spelling = kSpellings.at(raw(daemon.kind));
   entry.start = now;
@@ -288,7 +292,10 @@ void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
     pids_.processes[daemon] = cluster::Process::of(entry.child->pid());
     cluster::publish_pids(config_.dir, default_runtime_, pids_);
   } catch (const std::system_error& error) {
-    if (phase_ != Phase::kRunning) throw;
+    if (phase_ != Phase::kRunning) {
+      entry.start = Instant::max();
+      throw;
+    }
     spdlog::error("{}: {}", name_of(daemon), error.what());
     if (!entry.child) postpone(entry, now);
   }
@@ -297,6 +304,7 @@ void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
 void Supervisor::ended(DaemonId daemon, Supervised& entry, int status, Instant now) {
   entry.child.reset();
   if (phase_ != Phase::kRunning && status != 0 && status < kSignalled) {
+    entry.start = Instant::max();
     throw std::runtime_error(fmt::format("{} could not start; {} ends:\n{}", name_of(daemon),
                                          entry.output.string(), last_line(entry.output)));
   }

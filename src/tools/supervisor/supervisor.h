@@ -24,15 +24,17 @@ class Supervisor {
   void enter(Phase phase) { phase_ = phase; }
 
   // Does what is due. Call it often. Until kRunning, throws if a daemon gives up, with the daemon's reason.
+  // Later calls go on without that one.
   void tend(Instant now);
 
   const cluster::Config& config() const { return config_; }
   bool took_over() const { return took_over_; }
+  bool has_given_up(cluster::DaemonId daemon) const;
 
  private:
   struct Supervised {
     std::optional<cluster::Child> child;
-    Instant start{};  // of the child, or if there is none of the next
+    Instant start{};  // of the child, or if there is none of the next; max() once it has given up
     Duration backoff{};
     bool is_astray = false;  // the child was started from the stand-in, or from where the folder was before
     cluster::Path output;
