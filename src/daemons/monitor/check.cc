@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/pool/table_scan.h"
+#include "control/pool/witness.h"
 #include "core/net/loop.h"
 
 namespace tenure::monitor {
@@ -67,7 +68,7 @@ class LeakSearch {
   Task<> read_heads() {
     for (size_t device = 0; device < ports_.size(); ++device) {
       if (!is_reached(device)) continue;
-      heads_[device] = co_await control::read_heads(ports_[device].reader, ports_[device].layout);
+      heads_[device] = co_await control::read_witness(ports_[device].reader, ports_[device].layout);
       note(device, heads_[device].status);
       const control::Policy policy = heads_[device].pool_policy();
       for (const DeviceIndex lacking : policy.unlisted(ports_.size()))

@@ -27,7 +27,8 @@ struct DeviceAudit {
   audit::Report report;
   std::vector<std::string> set_aside;
   std::string error;  // not empty: there is no report
-  size_t shown = 0;   // violations that were printed as they were found
+  bool is_the_pools = true;
+  size_t shown = 0;  // violations that were printed as they were found
 };
 
 double millis(Duration time) { return std::chrono::duration<double, std::milli>(time).count(); }
@@ -61,7 +62,9 @@ DeviceAudit audit_device(const Common& common, const AuditOptions& options, Devi
   };
   try {
     const log::Place place = options.follow ? await_log(config, device, stop) : find_log(config, device);
+    result.is_the_pools = is_the_pools(config, device, place);
     result.report = options.follow ? audit::follow_log(place, stop, progress) : audit::audit_log(place);
+    if (options.follow && !result.is_the_pools) result.is_the_pools = is_the_pools(config, device, place);
   } catch (const std::runtime_error& error) {
     result.error = error.what();
   }
@@ -192,7 +195,8 @@ int run(const Common& common, const AuditOptions& options) {
   for (DeviceAudit& result : results) {
     violations += result.report.findings.violation_count;
     // Following is for seeing every record.
-    if (!result.error.empty() || !result.report.caught_up || (options.follow && result.report.fell_behind)) {
+    if (!result.error.empty() || !result.is_the_pools || !result.report.caught_up ||
+        (options.follow && result.report.fell_behind)) {
       incomplete.push_back(raw(result.device));
     }
     common.json ? devices.push_back(to_json(result)) : print_text(result);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/pool/pool_client.h"
+#include "control/pool/witness.h"
 #include "core/net/loop.h"
 #include "device/log/reader.h"
 #include "device/log/text.h"
@@ -112,6 +113,16 @@ log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration 
         entry.address, entry.log.string(), cluster::kConfigFile));
   }
   return {entry.address, served};
+}
+
+bool is_the_pools(const cluster::Config& config, DeviceIndex device, const log::Place& place) {
+  if (!place.remote) return true;
+  net::Loop loop;
+  control::Operator pool(loop, config);
+  control::ManagerPort& port = pool.port(device);
+  const Status doubt = loop.run(control::read_witness(port.reader, port.layout)).status;
+  if (doubt != Status::kOk) note(device, fmt::format("this may not be the pool's log: {}", explain(doubt)));
+  return doubt == Status::kOk;
 }
 
 control::Policy policy_if_known(const cluster::Config& config) try {

@@ -12,6 +12,10 @@ namespace tenure::cli {
 // unclear which is meant. Tells stderr if it takes one that no device is writing.
 log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration patience = 5s);
 
+// False if it comes from a server that may not answer for the pool, which it then tells stderr. A log on this
+// machine is taken for the one that is meant.
+bool is_the_pools(const cluster::Config& config, DeviceIndex device, const log::Place& place);
+
 // It tells how many devices the pool has, and since when. Empty if no device gives it.
 control::Policy policy_if_known(const cluster::Config& config);
 inline constexpr std::string_view kUnlisted =

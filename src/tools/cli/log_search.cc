@@ -33,6 +33,11 @@ bool began_late(const cluster::Config& config, const log::Search::Hit& start) {
   return founded != DeviceTime() && start.gap_at - start.source->wall_lead > founded + slack;
 }
 
+// Its log may then be a copy that was taken while the old server still served. Nothing records when that was.
+bool was_moved(const cluster::Config& config, DeviceIndex device) {
+  return policy_if_known(config).servers.at(raw(device)).counter() > 1;  // a first server names itself with 1
+}
+
 bool has_log_here(const cluster::DeviceConfig& device) {
   return log::last_writer(device.log, device.first_block, device.blocks).has_value();
 }
@@ -114,8 +119,9 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
       note(device, "not searched: the earlier log in " + folder);
     }
     try {
-      const log::Search::Coverage coverage =
-          search.add(device, find_log(config, device), config.devices[raw(device)].removed);
+      const log::Place place = find_log(config, device);
+      searched.whole &= is_the_pools(config, device, place);
+      const log::Search::Coverage coverage = search.add(device, place, config.devices[raw(device)].removed);
       if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
       searched.whole &= coverage.caught_up;
       if (coverage.kept_from) {
@@ -142,6 +148,15 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
            fmt::format("its log begins at {}, later than the pool; unless the device was new then, earlier "
                        "records are missing",
                        log::format_time(hit->gap_at)));
+      searched.whole = false;
+    }
+    if (has_since && hit->gap == log::Break::kNewMemory && !hit->begins_log &&
+        was_moved(config, hit->source->index)) {
+      note(
+          hit->source->index,
+          fmt::format(
+              "it has new memory from {}; if that was its move, the old server's last records may be missing",
+              log::format_time(hit->gap_at)));
       searched.whole = false;
     }
     if (hit->gap == log::Break::kDamage) {

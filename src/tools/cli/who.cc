@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/pool/operator.h"
+#include "control/pool/witness.h"
 #include "core/base/text.h"
 #include "core/net/loop.h"
 #include "device/log/text.h"
@@ -38,7 +39,7 @@ struct BlockHistory {
 };
 
 struct Present {
-  Status status = Status::kBroken;
+  std::string error;  // not empty: the holder is unknown
   Owner owner;
   bool fenced = false;
   std::string worker;
@@ -91,16 +92,19 @@ BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const
   return history;
 }
 
-Present present_of(net::Loop& loop, const cluster::Config& config, DeviceIndex device, PoolBlock block) {
+Present present_of(net::Loop& loop, const cluster::Config& config, DeviceIndex device, PoolBlock block) try {
   control::Operator pool(loop, config);
   control::ManagerPort& port = pool.port(device);
   Present present;
+  const auto require = [](Status status) {
+    if (status != Status::kOk) throw std::runtime_error(std::string(explain(status)));
+  };
   const auto read = [&]<typename Record>(const Region<Record>& region, uint64_t index) {
     const auto loaded = loop.run(control::read_region(port.reader, region, 1, index));
-    if (present.status == Status::kOk) present.status = loaded.status;
-    return loaded.ok() ? loaded.records[0] : Record{};
+    require(loaded.status);
+    return loaded.records[0];
   };
-  present.status = Status::kOk;
+  require(loop.run(control::read_witness(port.reader, port.layout)).status);
   const Owner owner = present.owner = read(port.layout.table, block - port.site.first_block).owner();
   if (owner == Owner()) return present;
 
@@ -110,6 +114,8 @@ Present present_of(net::Loop& loop, const cluster::Config& config, DeviceIndex d
   present.fenced = !read(port.layout.slots, slot).tenancy.is_live();
   present.worker = unpadded(read(port.layout.labels, slot).name);
   return present;
+} catch (const std::runtime_error& error) {
+  return {.error = error.what()};  // the log may still be read, even with no key
 }
 
 nlohmann::json to_json(Owner owner, const std::string& host) {
@@ -124,8 +130,8 @@ nlohmann::json to_json(Owner owner, const std::string& host) {
 }
 
 nlohmann::json to_json(const Present& present, const BlockHistory& history) {
-  nlohmann::json json = {{"state", "unknown"}, {"error", explain(present.status)}};
-  if (present.status == Status::kOk) json = to_json(present.owner, present.host);
+  nlohmann::json json = {{"state", "unknown"}, {"error", present.error}};
+  if (present.error.empty()) json = to_json(present.owner, present.host);
   if (json.contains("head")) json.update({{"fenced", present.fenced}, {"worker", present.worker}});
   json["history"] = nlohmann::json::array();
   for (const Spell& spell : history.spells) {
@@ -146,8 +152,8 @@ std::string describe(Owner owner, const std::string& name) {
 }
 
 void print_text(const Present& present, const BlockHistory& history) {
-  if (present.status != Status::kOk) {
-    fmt::print("unknown: {}", explain(present.status));
+  if (!present.error.empty()) {
+    fmt::print("unknown: {}", present.error);
   } else {
     fmt::print("{}{}", present.owner.state() == BlockState::kOwned ? "held by " : "",
                describe(present.owner, present.host));
@@ -196,7 +202,7 @@ int who(const Common& common, const WhoOptions& options) {
     fmt::print("Block {}, on device {}, is ", block, raw(device));
     print_text(present, history);
   }
-  return present.status == Status::kOk && history.searched.whole ? 0 : 1;
+  return present.error.empty() && history.searched.whole ? 0 : 1;
 }
 
 const Command kWho("who", "Say who holds a block, and who held it when", who,

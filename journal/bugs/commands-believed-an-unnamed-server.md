@@ -1,0 +1,8 @@
+# Commands answered from a server that the pool does not use
+
+- **Found by.** A model, testing 0.5.0.
+- **How it showed.** Between two steps of a move, `who` called a held block free, and `check` and `audit` passed.
+- **Cause.** Each took a server that answers for the pool's. By reading, so did `log`, `events`, `extent list`, `held_by`, `host drain` and `host remove`.
+- **Fix.** `src/control/pool/witness.h` decides it for all of them. A server that has not caught up is doubted too, since it may turn out to be unnamed.
+- **Cost.** `who`, `check` and readers of a served log wait up to 5 s for each device that has yet to catch up. A log on the same machine is not doubted, since an old server's log must stay open to an audit.
+- **Test.** `tests/commands/test_doubtful_servers.py`.
