@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/pool/operator.h"
+#include "control/pool/witness.h"
 #include "core/config/deployment.h"
 #include "core/config/pids.h"
 #include "core/net/loop.h"
@@ -32,9 +33,14 @@ struct MembershipFlags {
 // One head, as the running pool sees it.
 class HostOnPool {
  public:
-  HostOnPool(const Config& config, Head head) : head_(head), console_({.dir = config.dir}) { look(); }
+  HostOnPool(const Config& config, Head head) : head_(head), client_(loop_, config) { look(); }
 
-  void look() { status_ = console_.loop.run(console_.pool.status()); }
+  void look() {
+    status_ = loop_.run(view_->pool.status());
+    control::count_doubtful_as_unreached(status_);
+  }
+  // For one who waits without holding the folder, whose keys and devices may change meanwhile.
+  void follow_folder() { view_ = client_.view(); }
   const control::PoolStatus& status() const { return status_; }
   bool all_reached() const { return status_.unreached.empty(); }
   control::HeadPolicy policy() { return status_.policy.heads[head_]; }
@@ -49,18 +55,24 @@ class HostOnPool {
   }
 
   uint32_t next_generation() {
-    return std::max(console_.config.key_generation(head_).value_or(0), policy().key_floor.value()) + 1;
+    return std::max(view_->config.key_generation(head_).value_or(0), policy().key_floor.value()) + 1;
   }
 
   // It ends the head's membership of the pool-wide cache, whatever file the devices have.
   uint32_t next_holders_generation() { return (holder_of(next_generation()) + 1) * kGenerationsPerHolder; }
 
-  // Each throws if no device took the change. One that only some took is noted in shortfall().
-  uint32_t revoke_below(uint32_t next) {
-    change(console_.pool.revoke_keys(head_, next));
-    return next;
+  // These three are steps before an edit of the folder. See step().
+  void revoke_below(uint32_t next) { step(view_->pool.revoke_keys(head_, next), "Revoking its key"); }
+  void end_drain() { step(view_->pool.set_drained(head_, false), "Ending its drain"); }
+  // For the next host on this head.
+  void start_afresh() {
+    view_->pool.overrule_removals();
+    if (policy().quota.value() != 0) step(view_->pool.set_quota(head_, std::nullopt), "Clearing its quota");
+    if (policy().banned.value() != 0) step(view_->pool.unban(head_), "Lifting its ban");
   }
-  void set_drained(bool drained) { change(console_.pool.set_drained(head_, drained)); }
+
+  // Throws if no device took the change. One that only some took is kept for conclude().
+  void set_drained(bool drained) { change(view_->pool.set_drained(head_, drained)); }
   // Orders the drain again if a device or manager was away, unless another command has ended it.
   void complete_drain() {
     if (complete() || !policy().drained()) return;
@@ -68,19 +80,13 @@ class HostOnPool {
     set_drained(true);
     look();
   }
-  // Returns whether it is in force on every device. It goes on from a removal that had already begun.
-  bool drain_for_removal() {
-    if (control::is_of_a_removal(policy().quota)) console_.pool.overrule_removals();
-    const control::ChangeOutcome outcome = change(console_.pool.drain_for_removal(head_));
-    return outcome.unreached.empty() && !outcome.unallotted;
+  // It goes on from a removal that had already begun.
+  control::ChangeOutcome drain_for_removal() {
+    if (control::is_of_a_removal(policy().quota)) view_->pool.overrule_removals();
+    return change(view_->pool.drain_for_removal(head_));
   }
-  void refuse_to_undo_removal() const { console_.pool.refuse_to_undo_removal(status_.policy, head_); }
-  // For the next host on this head.
-  void start_afresh() {
-    console_.pool.overrule_removals();
-    if (policy().quota.value() != 0) change(console_.pool.set_quota(head_, std::nullopt));
-    if (policy().banned.value() != 0) change(console_.pool.unban(head_));
-  }
+  bool call_off_removal(bool drained) { return attempt(view_->pool.set_drained(head_, drained)).recorded; }
+  void refuse_to_undo_removal() const { view_->pool.refuse_to_undo_removal(status_.policy, head_); }
 
   // The command's exit code.
   int conclude() const {
@@ -88,17 +94,38 @@ class HostOnPool {
     return 0;
   }
   bool complete() const { return shortfall_.empty(); }
+  const std::string& shortfall() const { return shortfall_; }
 
  private:
+  control::ChangeOutcome attempt(Task<control::ChangeOutcome> task) {
+    control::ChangeOutcome outcome = loop_.run(std::move(task));
+    if (!outcome.complete()) shortfall_ = explain_shortfall(view_->config.dir, outcome);
+    return outcome;
+  }
+
   control::ChangeOutcome change(Task<control::ChangeOutcome> task) {
-    control::ChangeOutcome outcome = console_.loop.run(std::move(task));
-    if (!outcome.complete()) shortfall_ = explain_shortfall(console_.config.dir, outcome);
+    control::ChangeOutcome outcome = attempt(std::move(task));
     if (!outcome.recorded) conclude();
     return outcome;
   }
 
+  // Throws unless the managers will finish it, since the command cannot be repeated once the folder is
+  // edited. The first step is always the revocation.
+  void step(Task<control::ChangeOutcome> task, std::string_view name) {
+    const control::ChangeOutcome outcome = attempt(std::move(task));
+    has_revoked_ |= outcome.recorded;
+    if (outcome.complete() || (outcome.saved && !outcome.unhindered)) return;
+    if (!has_revoked_) conclude();
+    throw std::runtime_error(fmt::format(
+        "head {} is fenced and its key is revoked, but this folder is unchanged. {} is not complete: {}",
+        raw(head_), name, shortfall_));
+  }
+
   Head head_;
-  Console console_;
+  net::Loop loop_;
+  control::PoolClient client_;
+  std::shared_ptr<control::PoolView> view_ = client_.view();
+  bool has_revoked_ = false;
   control::PoolStatus status_;
   std::string shortfall_;
 };
@@ -110,7 +137,11 @@ std::string bring_up(Config config, const std::vector<HostConfig>& hosts, const 
   if (cluster::read_pids(config.dir).supervisor()) {
     config.hosts = hosts;
     net::Loop loop;
-    loop.run(until_attached(loop, config, kAttachPatience));
+    try {
+      loop.run(until_attached(loop, config, kAttachPatience));
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format("the change is made, so do not repeat it. But {}", error.what()));
+    }
     return "It is running.";
   }
   const cluster::Path folder = cluster::machine_folder(config, machine);
@@ -203,9 +234,11 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   HostOnPool member(config, old.head);
   refuse_if_a_host_is_forgotten(config, member.status());
   member.refuse_to_undo_removal();
-  editor.rekey(old, member.revoke_below(member.next_generation()), text);
+  const uint32_t generation = member.next_generation();
+  member.revoke_below(generation);
   const bool drained = member.policy().drained();
-  if (drained) member.set_drained(false);
+  if (drained) member.end_drain();
+  editor.rekey(old, generation, text);
   // The supervisor starts it again, with the new key.
   if (const auto agent = cluster::read_pids(config.dir).agent(old.head)) kill(*agent, SIGKILL);
 
@@ -232,6 +265,7 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   member.set_drained(true);
   DrainProgress progress(common);
   poll_until(flags.wait.value_or(60s), 100ms, [&] {
+    member.follow_folder();
     member.look();
     progress.note(member.held());
     if (member.all_reached() && has_policy(member.status()) && !member.policy().drained()) {
@@ -246,7 +280,7 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
          fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, member.held(),
                      drained ? "It is drained."
                      : !member.all_reached()
-                         ? "It may hold more on a device that does not answer."
+                         ? "It may hold more on a device that does not answer or serve."
                          : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
   member.conclude();
   return drained ? 0 : 1;
@@ -255,20 +289,29 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
 // The host can be granted a claim after any look, so the one that counts comes once it is drained.
 void refuse_unless_empty(HostOnPool& member, const HostConfig& host) {
   const auto is_empty = [&member] { return member.held() == 0 && member.all_reached(); };
-  bool empty = is_empty();
-  if (empty) {
+  std::string why, left;
+  if (is_empty()) {
     const control::HeadPolicy before = member.policy();
-    const bool holds = member.drain_for_removal();
+    const control::ChangeOutcome drain = member.drain_for_removal();
     member.look();
-    empty = holds && is_empty();
-    if (!empty && !control::is_of_a_removal(before.quota)) member.set_drained(before.drained());
+    if (drain.unreached.empty() && !drain.unallotted && is_empty()) return;
+    if (is_empty())
+      why = fmt::format("is not removed, since its drain is not complete: {}", member.shortfall());
+    if (control::is_of_a_removal(before.quota) || !member.call_off_removal(before.drained())) {
+      left = fmt::format(
+          "\nIt stays drained until it is removed, or `tenure quota {} SIZE --force` calls that off.",
+          host.name);
+    } else if (is_empty()) {
+      why = "is not removed, since its drain did not end in time; run the command again";
+    }
   }
-  if (empty) return;
-  throw std::runtime_error(fmt::format(
-      "{} {}: run `tenure host drain {}` first, or take its blocks from it with --force", host.name,
-      member.held() > 0 ? fmt::format("holds {} blocks", member.held())
-                        : "may hold blocks on a device that does not answer",
-      host.name));
+  if (why.empty()) {
+    why = fmt::format("{}: run `tenure host drain {}` first, or take its blocks from it with --force",
+                      member.held() > 0 ? fmt::format("holds {} blocks", member.held())
+                                        : "may hold blocks on a device that does not answer or serve",
+                      host.name);
+  }
+  throw std::runtime_error(fmt::format("{} {}{}", host.name, why, left));
 }
 
 int remove_host(const Common& common, const MembershipFlags& flags) {
@@ -279,8 +322,10 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   HostOnPool member(editor.config(), host.head);
   refuse_if_a_host_is_forgotten(editor.config(), member.status());
   if (!flags.force) refuse_unless_empty(member, host);
-  editor.rekey(host, member.revoke_below(member.next_holders_generation()), text);
+  const uint32_t generation = member.next_holders_generation();
+  member.revoke_below(generation);
   member.start_afresh();
+  editor.rekey(host, generation, text);
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.{}", host.name, raw(host.head),
                      tell_managers(editor.config())));
