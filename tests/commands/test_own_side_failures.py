@@ -121,3 +121,12 @@ for _ in range(50):
 @pytest.mark.parametrize(("program", "call"), [(REFUSING, 318), (DROPPING, 18)], ids=["getrandom", "pwrite"])
 def test_a_refused_system_call_does_no_silent_harm(one_cluster, program, call):
     assert python(program, one_cluster.dir, call, errno.EPERM).returncode == 0
+
+
+@pytest.mark.release_only
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the calls' numbers are those of x86-64")
+def test_a_device_that_cannot_make_rings_does_not_start(configure):
+    memfd_create = 319
+    device = f"import os; os.execv({str(TENURE)!r}, ['tenure', 'pool', '--dir', folder])"
+    done = python(FILTER + device, configure().dir, memfd_create, errno.EPERM)
+    assert (done.returncode, "cannot make a ring" in done.stderr) == (1, True)
