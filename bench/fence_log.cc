@@ -16,16 +16,17 @@ Duration time_down(std::span<const PastInjection> strikes, DeviceIndex device, I
 }
 
 // The latest fault on the host that explains a fence. A device that is down puts the fence off. A ban and a
-// reboot must each end in a fence of their own kind, however long that takes.
+// reboot must each end in a fence of their own kind, however long that takes. A reboot also explains any
+// fence of the incarnation that it killed.
 const PastInjection* culprit(std::span<const PastInjection> strikes, DeviceIndex device, Head head,
-                             FenceCause cause, Instant at, Instant fence_before) {
+                             FenceCause cause, Instant at, Instant fence_before, Instant live_at) {
   const PastInjection* found = nullptr;
   for (const PastInjection& strike : strikes) {
     const Injection& injection = strike.injection;
     if (!injection.is_on_host_or_agent() || injection.index != raw(head) || strike.from > at) continue;
     const bool rebooted = injection.action == Action::kKill && injection.target == Party::kHost;
     const bool owed = (injection.action == Action::kFence && cause == FenceCause::kBan) ||
-                      (rebooted && cause == FenceCause::kReattached);
+                      (rebooted && (cause == FenceCause::kReattached || live_at <= strike.from));
     if (at <= strike.until ||
         at - strike.until - time_down(strikes, device, strike.until, at) <= kAftermath ||
         (owed && fence_before < strike.from)) {
@@ -44,14 +45,16 @@ void FenceLog::observe(DeviceIndex device, const control::Heads& heads, Instant 
   for (size_t index = 0; index < heads.records.size(); ++index) {
     const HeadRecord& record = heads.records[index];
     const Incarnation through = record.tenancy.fenced_through();
-    if (through == Incarnation{0} || record.fenced_at == DeviceTime()) continue;
     const auto head = static_cast<Head>(index);
+    if (record.tenancy.is_live()) memory.live_at.try_emplace({head, record.tenancy.number()}, answered);
+    if (through == Incarnation{0} || record.fenced_at == DeviceTime()) continue;
     std::vector<size_t>& places = memory.fences[head];
     if (places.empty() || (through > fences_[places.back()].incarnation &&
                            record.fenced_at > fences_[places.back()].record.fenced_at)) {
       places.push_back(fences_.size());
       const Instant at(record.fenced_at.time_since_epoch() + memory.our_lead);
-      fences_.push_back({device, head, through, record, at, memory.read_at, answered});
+      const Instant live_at = memory.live_at.try_emplace({head, through}, Instant::max()).first->second;
+      fences_.push_back({device, head, through, record, at, memory.read_at, answered, live_at});
     }
     Fenced& last = fences_[places.back()];
     if (last.record.fenced_at != record.fenced_at) continue;
@@ -114,7 +117,8 @@ std::vector<HostFence> FenceLog::judge(std::span<const PastInjection> strikes) c
   for (const Fenced& fence : fences_) {
     const auto cause = static_cast<FenceCause>(fence.record.cause);
     const Instant before = std::exchange(latest[{fence.device, fence.head}], fence.at);
-    const PastInjection* strike = culprit(strikes, fence.device, fence.head, cause, fence.at, before);
+    const PastInjection* strike =
+        culprit(strikes, fence.device, fence.head, cause, fence.at, before, fence.live_at);
     const unsigned ordinal = seen[{fence.head, strike, fence.device}]++;
     const auto [place, is_new] = places.try_emplace({fence.head, strike, ordinal}, entries.size());
     if (is_new) {

@@ -39,12 +39,14 @@ class FenceLog {
     Instant at;
     Instant unfenced_at;  // the reading before
     Instant shown_at;
+    Instant live_at;  // when a reading first showed its incarnation live; max() if none did
     std::optional<Instant> swept_at;
   };
 
   // One life of a device's memory.
   struct Memory {
     std::map<Head, std::vector<size_t>> fences;  // places in fences_, oldest first
+    std::map<std::pair<Head, Incarnation>, Instant> live_at;
     Instant read_at;
     // Over the device's clock, by the quickest answer so far. The wall clock cannot tell it, since that
     // steps.

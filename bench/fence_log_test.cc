@@ -22,6 +22,11 @@ class Fences : public testing::Test {
                 at(fenced + lag));
   }
 
+  void show_live(uint64_t incarnation, Duration time) {
+    const HeadRecord record{.tenancy = {Incarnation{incarnation}, Standing::kLive}};
+    log.observe({}, {.now = start_ + time, .records = {record}}, at(time), at(time));
+  }
+
   static PastInjection strike(Action action, Party party, Duration from, Duration until) {
     return {{action, party}, at(from), at(until)};
   }
@@ -68,6 +73,13 @@ TEST_F(Fences, ARebootExplainsOneLateAttachAndNoMore) {
   const std::vector<HostFence> fences = log.judge(std::vector{strike(Action::kKill, Party::kHost, 1s, 2s)});
   EXPECT_FALSE(fences.at(0).healthy);
   EXPECT_TRUE(fences.at(1).healthy);
+}
+
+TEST_F(Fences, ARebootExplainsALateSilenceOnlyOfTheIncarnationThatItKilled) {
+  show_live(1, 3s);
+  show(0, 1, 20s, 21s);
+  EXPECT_FALSE(only_fence({strike(Action::kKill, Party::kHost, 4s, 5s)}).healthy);
+  EXPECT_TRUE(only_fence({strike(Action::kKill, Party::kHost, 1s, 2s)}).healthy);
 }
 
 TEST_F(Fences, OneKeepsItsCauseThoughAReadingMeetsTheNextHalfWritten) {

@@ -71,7 +71,8 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place, bool is_remo
 
   std::map<Head, uint32_t> floors;
   // This is read last, so that it knows every worker that the streams can mention.
-  for (Reader events(place, Ring::kEvents); const auto batch = events.next();) {
+  Reader events(place, Ring::kEvents);
+  while (const auto batch = events.next()) {
     if (batch->gap == Break::kNewMemory) source.workers.forget_names(batch->gap_at);
     for (const Record& event : batch->records) {
       source.workers.add(event);
@@ -83,10 +84,14 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place, bool is_remo
       if (revokes) source.revocations[head] = event;
     }
   }
-  // A head may have passed to another machine since the device stopped or left the pool.
-  if (generations_ && (is_removed || !traffic.has_writer())) {
+  // A head may have passed to another machine since the device stopped or left the pool, or before the oldest
+  // event that is kept.
+  const bool has_ended = is_removed || !traffic.has_writer();
+  if (generations_ && (has_ended || events.has_wrapped())) {
     for (const auto& [head, generation] : generations_()) {
-      if (floors[head] < generation) source.hosts.at(raw(head)).clear();
+      if (floors[head] >= generation) continue;
+      if (has_ended) source.hosts.at(raw(head)).clear();
+      source.revocations.try_emplace(head, Record{.stamp = events.retained_from(), .address = UINT64_MAX});
     }
   }
   streams_.splice(streams_.end(), streams);

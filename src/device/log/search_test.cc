@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "device/log/testing.h"
 #include "device/log/writer.h"
 
@@ -37,6 +39,34 @@ TEST(Search, MergesDevicesByTime) {
   EXPECT_EQ(find({}, {&folders.front(), &folders.back()}), records);
   EXPECT_THAT(find({.since = records.back().stamp}, {&folders.front(), &folders.back()}),
               ElementsAre(records.back()));
+}
+
+TEST(Search, NamesNoHostWhoseRevocationMayHaveBeenOverwritten) {
+  const testing::Folder folder;
+  std::vector<Record> records;
+  const auto add = [&records](Record record) {
+    record.stamp = testing::kDawn + 1ms * records.size();
+    records.push_back(record);
+  };
+  Record rejection{.head = Head{0}, .role = Role::kWorker};
+  rejection.op = Op::kLoad;
+  rejection.result = Status::kNotOwner;
+  Record event{.head = Head{1}, .role = Role::kAgent};
+  event.op = Op::kAttach;
+  add(rejection);
+  for (std::mt19937_64 random(1); records.size() < 100'000; event.address = random()) add(event);
+  add(rejection);
+  const auto writer = open_writer(folder.path(), kDevice, testing::kSmallLog);
+  writer->append(records, std::chrono::system_clock::now() + 24h);
+  ASSERT_TRUE(Reader(folder.path(), Ring::kEvents).has_wrapped());
+
+  Search search({.ring = Ring::kRejections}, {"new"}, [] { return std::map<Head, uint32_t>{{Head{0}, 1}}; });
+  search.add(DeviceIndex{}, folder.path());
+  std::vector<bool> named;
+  while (const auto hit = search.next()) {
+    if (hit->record != nullptr) named.push_back(hit->source->host_of(*hit->record) != nullptr);
+  }
+  EXPECT_THAT(named, ElementsAre(false, true));
 }
 
 TEST(Search, ByBlockAndByHead) {

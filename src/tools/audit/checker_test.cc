@@ -297,6 +297,21 @@ TEST_F(Rules, TimeWithoutTheDeviceOrASweeperIsNotCounted) {
   EXPECT_GT(checker_.findings().slowest_reclaim, 1h);
 }
 
+TEST_F(Rules, NoSweepIsOwedOnAServerThatThePoolHasLeft) {
+  Record mover = kManager;
+  mover.cause = FenceCause::kDeviceLost;
+  fence(kAnn, 4, mover);
+  pass(11s);
+  EXPECT_THAT(broken(), IsEmpty());
+
+  Record own_agent = agent(raw(kBob.head), raw(kBob.incarnation));
+  own_agent.cause = FenceCause::kDeviceLost;
+  claim(kBob, 20);
+  fence(kBob, 1, own_agent);
+  pass(11s);
+  EXPECT_THAT(broken(), ElementsAre(kReclaim));
+}
+
 TEST_F(Rules, DisorderAndImpossibleRecordsFail) {
   now_ -= 1us;
   poll(kManager);

@@ -19,6 +19,10 @@ void Reclaims::add(Head head, Incarnation incarnation, BlockCount blocks, Device
   next_due_ = std::min(next_due_, due);
 }
 
+void Reclaims::forgive() {
+  for (auto& [key, debt] : debts_) debt.due = Duration::max();
+}
+
 Duration Reclaims::freed(Owner from, BlockCount blocks, DeviceTime now) {
   const auto found = debts_.find({from.head(), from.incarnation_bits()});
   if (found == debts_.end()) return {};

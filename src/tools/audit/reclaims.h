@@ -22,10 +22,12 @@ class Reclaims {
     Incarnation incarnation{};
     BlockCount blocks = 0;
     DeviceTime fenced_at{};
-    Duration due{};  // on the clock here; Duration::max() once it has been reported
+    Duration due{};  // on the clock here; Duration::max() once it is reported or forgiven
   };
 
   void add(Head head, Incarnation incarnation, BlockCount blocks, DeviceTime now);
+  // None of the present debts will fall due.
+  void forgive();
   // Returns the time since the fence if these were the last, and otherwise 0.
   Duration freed(Owner from, BlockCount blocks, DeviceTime now);
   // Whether words with this incarnation's low bits still stand.
