@@ -1,6 +1,7 @@
 // A device's metrics and probes. It reads itself as any client would, so the probes test its lanes.
 #include "control/pool/operator.h"
 #include "control/pool/reports.h"
+#include "daemons/monitor/from_disk.h"
 #include "daemons/monitor/metrics.h"
 #include "daemons/monitor/monitor.h"
 #include "daemons/monitor/web_server.h"
@@ -14,6 +15,12 @@ constexpr Duration kReadLimit = 3s;
 constexpr Duration kRest = 100ms;
 constexpr std::array kPurposes = {"claims", "bulk", "watch", "service"};
 
+Duration retained_in(const cluster::Path& folder) try {
+  return log::retained(folder);
+} catch (const std::exception&) {
+  return {};  // a log that cannot be read retains nothing
+}
+
 class DeviceSite {
  public:
   DeviceSite(net::Loop& loop, const cluster::Config& config, const Key& key, unsigned index,
@@ -23,7 +30,8 @@ class DeviceSite {
         server_(server),
         sites_(index + 1, control::Site{server.endpoint(), 0, config_.blocks}),
         pool_(loop, sites_, key),
-        services_(loop, control::operator_credential(key), sites_) {}
+        services_(loop, control::operator_credential(key), sites_),
+        retained_(loop, std::bind_front(retained_in, config_.log)) {}
 
   Task<Page> probe(bool must_admit) {
     const control::Heads heads = co_await pool_.heads(index_, kReadLimit);
@@ -44,12 +52,13 @@ class DeviceSite {
     const control::Loaded<Backing> backing =
         co_await control::read_region(port.reader, port.layout.backing, 1);
     const control::DeviceReport report = co_await control::read_report(services_, index_);
+    const Duration retained = co_await retained_.latest();
     Metrics metrics("device");
     if (heads.ok()) add_memory(metrics, heads);
     if (backing.ok()) add_backing(metrics, backing.records[0]);
     if (!report.version.empty()) add_managers(metrics, report);
     add_traffic(metrics, server_.counters());
-    add_log(metrics);
+    add_log(metrics, retained);
     co_return metrics.page();
   }
 
@@ -101,12 +110,7 @@ class DeviceSite {
                   counters.buffer_bytes);
   }
 
-  void add_log(Metrics& metrics) const {
-    Duration retained{};
-    try {
-      retained = log::retained(config_.log);
-    } catch (const std::exception&) {  // a log that cannot be read retains nothing
-    }
+  void add_log(Metrics& metrics, Duration retained) const {
     metrics.gauge({"device_log_retained_seconds", "How far back the log has every access."}, labels(),
                   retained / 1.0s);
   }
@@ -117,6 +121,7 @@ class DeviceSite {
   const std::vector<control::Site> sites_;  // only the last, this device, is ever called
   control::Operator pool_;
   control::ServiceLinks services_;
+  FromDisk<Duration> retained_;
 };
 
 }  // namespace

@@ -20,6 +20,10 @@ HostTotals HostTotals::in(const nlohmann::json& answer) {
   return {totals.at("cache"), totals.at("busy"), std::chrono::system_clock::now()};
 }
 
+Duration TotalsPoll::interval(size_t hosts) {
+  return std::max<Duration>(kLeastInterval, kIntervalPerHost * hosts);
+}
+
 std::map<Head, HostTotals> TotalsPoll::latest(const std::shared_ptr<control::PoolView>& view,
                                               const control::Summary& status) {
   const Instant now = view->pool.runtime().now();
@@ -32,7 +36,7 @@ std::map<Head, HostTotals> TotalsPoll::latest(const std::shared_ptr<control::Poo
     }
     Host& host = hosts_[summary.head];
     if (now >= host.due && !host.asking.running()) {
-      host.due = now + std::max<Duration>(kLeastInterval, kIntervalPerHost * status.hosts.size());
+      host.due = now + interval(status.hosts.size());
       host.asking = ask(view, std::move(attached), summary.head, host);
     }
     if (host.totals) all.emplace(summary.head, *host.totals);

@@ -19,6 +19,9 @@ struct HostTotals {
 
 class TotalsPoll {
  public:
+  // Between two questions to one host.
+  static Duration interval(size_t hosts);
+
   // Asks the hosts that are due, and waits for none.
   std::map<Head, HostTotals> latest(const std::shared_ptr<control::PoolView>& view,
                                     const control::Summary& status);

@@ -2,7 +2,9 @@
 #include <fmt/core.h>
 
 #include "control/pool/summary.h"
+#include "core/config/config_file.h"
 #include "daemons/manager/manager.h"
+#include "daemons/monitor/from_disk.h"
 #include "daemons/monitor/mirror.h"
 #include "daemons/monitor/monitor.h"
 #include "daemons/monitor/periodic_check.h"
@@ -18,28 +20,49 @@ constexpr Duration kRest = 200ms;
 // Following smaller changes of a clock's offset would only make events swap places.
 constexpr Duration kClockNoise = 500ms;
 
+struct Folder {
+  std::string text;
+  cluster::Config config;
+  ManagersKey key;
+};
+
+// Null if it is unusable, as while a file is half copied.
+std::shared_ptr<const Folder> read_folder(const cluster::Path& dir) try {
+  const std::string text = read_file(dir / cluster::kConfigFile);
+  const cluster::Config config = cluster::parse_config(dir, text);
+  return std::make_shared<Folder>(Folder{text, config, config.managers_key()});
+} catch (const std::exception&) {
+  return nullptr;
+}
+
 class ManagerSite {
  public:
   ManagerSite(net::Loop& loop, const cluster::Config& config, const ManagersKey& key,
               const Mirror<History>& history)
-      : history_(history), client_(loop, config, key) {}
+      : history_(history),
+        folder_(loop, std::bind_front(read_folder, config.dir)),
+        view_(std::make_shared<control::PoolView>(loop, config, key)) {}
 
   Task<Page> scrape() {
     Picture picture = co_await look();
-    const std::shared_ptr<control::PoolView> view = client_.view();
-    picture.findings = leak_check_.latest(view->config, view->key);
+    picture.findings = leak_check_.latest(view_->config, view_->key);
     co_return to_metrics(picture);
   }
 
   Task<Page> page_data() {
     Picture picture = co_await look();
-    picture.totals = totals_.latest(client_.view(), picture.status);
+    picture.totals = totals_.latest(view_, picture.status);
     co_return to_page_data(picture);
   }
 
  private:
   Task<Picture> look() {
-    const std::shared_ptr<control::PoolView> view = client_.view();
+    const std::shared_ptr<const Folder> folder = co_await folder_.latest();
+    if (folder && (folder->text != text_ || folder->key != view_->key)) {
+      view_ = std::make_shared<control::PoolView>(view_->pool.runtime(), folder->config, folder->key);
+      text_ = folder->text;
+    }
+    const std::shared_ptr<control::PoolView> view = view_;
     const DeviceTime began = std::chrono::system_clock::now();
     const Instant deadline = view->pool.runtime().now() + kStatusLimit;
     Picture picture;
@@ -63,7 +86,9 @@ class ManagerSite {
   }
 
   const Mirror<History>& history_;
-  control::PoolClient client_;
+  FromDisk<std::shared_ptr<const Folder>> folder_;
+  std::string text_;  // from which the view was made
+  std::shared_ptr<control::PoolView> view_;
   PoolMapper mapper_;
   TotalsPoll totals_;
   std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer

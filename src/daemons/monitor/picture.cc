@@ -206,6 +206,7 @@ Page to_page_data(const Picture& picture) {
                      {"map", picture.survey ? map_of(*picture.survey) : Json()},
                      {"problems", control::find_problems(picture.status)},
                      {"meters", meters_of(picture)},
+                     {"hosts_asked_every_s", in_seconds(TotalsPoll::interval(picture.status.hosts.size()))},
                      {"losses", std::move(losses)},
                      {"fences", std::move(fences)},
                      {"rejections", std::move(rejections)}};
