@@ -20,7 +20,7 @@ def assert_none_answers(rack, state, block):
         answers = pool.map(lambda words: rack.tenure(*words.split(), check=False), questions)
     done = dict(zip(questions, answers, strict=True))
     assert {words: each.returncode for words, each in done.items()} == dict.fromkeys(questions, 1)
-    assert "is unknown" in done[questions[0]].stdout
+    assert ("is not sure" if state == "waiting" else "is unknown") in done[questions[0]].stdout
 
 
 def start_spare(rack, new):
@@ -58,9 +58,10 @@ def test_a_log_that_was_copied_for_a_move_is_not_called_whole(start_rack, config
 @pytest.mark.release_only
 def test_a_server_that_waits_for_the_managers_is_not_believed(start_rack):
     rack = start_rack()
+    claim = kept_claim(rack.connect("h0"))
     with dead(rack.daemons["m0"]):
         rack.daemons["d0"].restart()
-        assert_none_answers(rack, "waiting", 0)
+        assert_none_answers(rack, "waiting", claim.blocks[0])
 
 
 def test_who_reads_a_saved_log_with_no_key(configure, tmp_path):

@@ -40,6 +40,7 @@ struct BlockHistory {
 
 struct Present {
   std::string error;  // not empty: the holder is unknown
+  Status doubt = Status::kOk;
   Owner owner;
   bool fenced = false;
   std::string worker;
@@ -104,9 +105,14 @@ Present present_of(net::Loop& loop, const cluster::Config& config, DeviceIndex d
     require(loaded.status);
     return loaded.records[0];
   };
-  require(loop.run(control::read_witness(port.reader, port.layout)).status);
+  // A device that waits keeps its claims, so a holder that it names is worth telling. A free block is not.
+  present.doubt = loop.run(control::read_witness(port.reader, port.layout)).status;
+  if (present.doubt != Status::kNotReady) require(present.doubt);
   const Owner owner = present.owner = read(port.layout.table, block - port.site.first_block).owner();
-  if (owner == Owner()) return present;
+  if (owner == Owner()) {
+    require(present.doubt);
+    return present;
+  }
 
   present.fenced = standing_of(owner, read(port.layout.heads, raw(owner.head())).tenancy) != Standing::kLive;
   if (present.fenced || owner.state() != BlockState::kOwned) return present;
@@ -132,6 +138,7 @@ nlohmann::json to_json(Owner owner, const std::string& host) {
 nlohmann::json to_json(const Present& present, const BlockHistory& history) {
   nlohmann::json json = {{"state", "unknown"}, {"error", present.error}};
   if (present.error.empty()) json = to_json(present.owner, present.host);
+  if (present.doubt != Status::kOk) json["error"] = explain(present.doubt);
   if (json.contains("head")) json.update({{"fenced", present.fenced}, {"worker", present.worker}});
   json["history"] = nlohmann::json::array();
   for (const Spell& spell : history.spells) {
@@ -159,6 +166,7 @@ void print_text(const Present& present, const BlockHistory& history) {
                describe(present.owner, present.host));
     if (!present.worker.empty()) fmt::print(", worker {:?}", present.worker);
     if (present.fenced) fmt::print(", which is fenced: it awaits a sweep");
+    if (present.doubt != Status::kOk) fmt::print(". That is not sure: {}", explain(present.doubt));
   }
   fmt::print(".\n");
   if (history.searched.kept_from) {
@@ -202,7 +210,7 @@ int who(const Common& common, const WhoOptions& options) {
     fmt::print("Block {}, on device {}, is ", block, raw(device));
     print_text(present, history);
   }
-  return present.error.empty() && history.searched.whole ? 0 : 1;
+  return present.error.empty() && present.doubt == Status::kOk && history.searched.whole ? 0 : 1;
 }
 
 const Command kWho("who", "Say who holds a block, and who held it when", who,
