@@ -155,3 +155,16 @@ def test_a_host_that_has_filled_the_pool_makes_way_for_its_values(
     values = fill(leaver, "key", 32 - private_blocks, BLOCK)
     cluster.tenure("host", "drain", 0)
     assert missing(heir, values) == ([] if private_blocks else ["key-0"])
+
+
+def test_a_set_that_fails_in_a_drain_leaves_the_value_that_it_repeats(configure, member):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    values = fill(leaver, "small", 2) | fill(leaver, "large", 1, 9 * MIB)
+    fill(heir, "own", 1)
+    with keeper_paused(heir):
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: not leaver.set("probe", b"value"))
+        assert not any(leaver.set_many(values | {"small-1": bytes(SIZE)}))
+    cluster.tenure("host", "drain", 0)
+    assert not missing(heir, values | {"small-1": None})

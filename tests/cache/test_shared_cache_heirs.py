@@ -2,14 +2,17 @@
 
 import contextlib
 import os
+import re
 import signal
+import struct
+from pathlib import Path
 
 import pytest
 
 from harness import wait_until
-from sharing import start_sharing
-from values import KIB, value_of
-from wiretap import Wiretap
+from sharing import WAITS_FOR_HOLDERS, spawn_member, start_sharing
+from values import KIB, MIB, value_of
+from wiretap import OPS, Link, Wiretap
 
 SIZE = 20 * KIB
 
@@ -56,3 +59,38 @@ def test_an_heir_that_is_drained_too_loses_none_of_them(members):
     for head in (0, 1):
         cluster.tenure("host", "drain", head)
     assert heirs[1].get_many(values) == [*values.values()]
+
+
+def test_a_delete_that_a_whole_drain_overtakes_still_erases(members):
+    cluster, tap, (leaver, heir, other) = members
+    cluster.tenure("quota", 2, 0)
+    assert leaver.set("key", b"value") and heir.set("own", b"value")
+    deleter = spawn_member(cluster, 1, 10 * WAITS_FOR_HOLDERS)
+    letter = tap.trap("worker", "letter", head=1)
+    deleter.begin("result = cache.delete('key')")
+    letter.wait()
+    cluster.tenure("host", "drain", 0)
+    wait_until(lambda: other.delete("absent") is False)
+    letter.let_go()
+    assert deleter.finish() is True and not heir.exists("key")
+
+
+@pytest.mark.release_only
+def test_a_wrong_size_in_an_offer_takes_no_memory(configure, open_cache, monkeypatch):
+    forward, offers = Link._forward, []
+
+    def garble(link, frame):
+        if frame[4] == OPS["letter"] and frame[32] == 5 and len(frame) > 48:
+            offers.append(frame := frame[:72] + struct.pack("<Q", 900 * MIB) + frame[80:])
+        forward(link, frame)
+
+    monkeypatch.setattr(Link, "_forward", garble)
+    cluster = configure(hosts=2, size="1GiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)):
+        start_sharing(cluster)
+        leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+        assert leaver.set("key", b"value") and heir.set("own", b"value")
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: len(offers) > 2)
+        status = Path(f"/proc/{heir.stats().keeper_pid}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * KIB < 450 * MIB

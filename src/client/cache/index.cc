@@ -12,6 +12,7 @@
 #include <future>
 #include <thread>
 
+#include "core/base/bytes.h"
 #include "core/base/time_namespace.h"
 
 namespace tenure::cache {
@@ -226,6 +227,11 @@ std::optional<Location> Index::locate(EntryRef ref) const {
   if (sound) return location;
   retire();
   return std::nullopt;
+}
+
+bool Index::has_moved(const Location& before) const {
+  const std::optional<Location> now = locate(before.entry);
+  return now && !std::ranges::equal(bytes_of_all(now->runs), bytes_of_all(before.runs));
 }
 
 bool Index::is_silent(const Location& location, Duration patience) const {

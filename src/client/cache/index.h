@@ -85,6 +85,8 @@ class Index {
   bool is_withdrawn(EntryRef ref) const;
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
+  // Whether a drain has moved one of its blocks since.
+  bool has_moved(const Location& before) const;
   // For the writer, before it finishes. It does nothing if the keeper has taken the reservation back.
   void note_digest(const Location& location, uint64_t digest) const;
   // Nothing if its writer noted none. Like the bytes, it is that value's only if end_read() then says so.

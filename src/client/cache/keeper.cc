@@ -139,7 +139,7 @@ class Keeper {
           loop_.turn(busy ? loop_.now() : wake);
         }
         sessions.tend();
-        store_.tend();
+        store_.tend(sessions.gathers());
         holder_.tend();
         upkeep_.tend();
         if (sessions.count() > 0 || store_.values() > 0) needed = loop_.now();

@@ -15,6 +15,11 @@ constexpr Duration kCopyTimeout = 5s;
 // In which a quota's parts move between devices, or other hosts make room.
 constexpr Duration kRoomComesWithin = 2s;
 constexpr size_t kEvictionsGrowBy = 4;
+// The room under a quota is used once in each round of the managers. So one part in so many of the blocks
+// makes way for the rest, which then take as many rounds.
+constexpr size_t kRoundsAtQuota = 32;
+constexpr Duration kLongestRefusal = 1s;
+constexpr Duration kTargetPatience = 1s;
 constexpr Duration kTryAgainAfter = 100ms;
 // Or a device that is gone for good would keep a drain from ending.
 constexpr Duration kLongestOutage = 30s;
@@ -22,28 +27,42 @@ constexpr Duration kLongestOutage = 30s;
 // refused the keeper is asked again only after 2 s.
 constexpr Duration kMisplacedForAtMost = 5s;
 
-std::optional<Era> first_undrained(std::span<const Era> eras, const library::GrantReader::Devices& devices) {
-  for (const Era era : eras) {
-    if (devices.drains.contains(raw(era)) && !devices.drains.at(raw(era))) return era;
+// A claim passes over a device that is a few milliseconds late, so those that did are made once more.
+std::vector<Result<Claim>> claim_on(Worker& worker, std::optional<Era> target, size_t count) {
+  const auto claim = [&worker](size_t blocks) {
+    return worker.claim_many(std::vector<ClaimRequest>(blocks), kCopyTimeout);
+  };
+  std::vector<Result<Claim>> claims = claim(count);
+  for (Result<Claim>& first : claims) {
+    if (!target || !first.ok() || first.value().permit(0).era == raw(*target)) continue;
+    if (!library::GrantReader::await_device(worker, raw(*target), kTargetPatience)) break;
+    Result<Claim> second = std::move(claim(1)[0]);
+    if (!second.ok() || second.value().permit(0).era != raw(*target)) break;
+    first = std::move(second);
   }
-  return std::nullopt;
+  return claims;
 }
 
 }  // namespace
 
 void Relocation::add(std::span<const BlockId> ids) {
   added_at_ = Instant::clock::now();
-  if (waiting_.empty()) moved_at_ = added_at_;
+  if (waiting_.empty() && frozen_.empty() && !copying_.valid()) {
+    moved_at_ = tried_at_ = added_at_;
+    refused_for_ = outage_for_ = 0s;
+    next_eviction_ = 1;
+  }
   for (const BlockId id : ids) waiting_.push_back({id, holder_.permit(id)});
 }
 
 bool Relocation::step() {
+  if (holder_.has_replaced()) holder_.release_replaced(store_.lent_blocks());
   if (copying_.valid()) {
     if (copying_.wait_for(0s) == std::future_status::timeout) return true;
     holder_.set_usual_device(std::nullopt);
     finish(copying_.get());
   }
-  if (waiting_.empty() && frozen_.empty()) return false;
+  if (waiting_.empty() && frozen_.empty()) return holder_.has_replaced();
   drop_undrained();
   const Instant now = Instant::clock::now();
   if (frozen_.empty() && now >= try_again_at_) {
@@ -56,31 +75,42 @@ bool Relocation::step() {
   std::erase_if(frozen_, [this](const Move& move) { return !still_holds(move); });
   const auto has_writers = [this](const Move& move) { return store_.has_writers(move.id); };
   if (!frozen_.empty() && std::ranges::none_of(frozen_, has_writers)) {
-    // All to one device, so that the prompts which lay together still do.
-    const std::vector<Era> eras = holder_.eras();
-    const auto other =
-        std::ranges::find_if(eras, [this](Era era) { return raw(era) != frozen_[0].from.era; });
-    std::optional<Era> target =
-        first_undrained(lender_.confinement(), library::GrantReader::survey(worker_, added_at_));
-    if (!target && other != eras.end()) target = *other;
+    const std::optional<Era> target = choose_target();
     holder_.set_usual_device(target);
-    copying_ = std::async(copy, std::ref(worker_), std::exchange(frozen_, {}));
+    copying_ = std::async(copy, std::ref(worker_), std::exchange(frozen_, {}), target);
   }
   return true;
 }
 
+// All to one device, so that the prompts which lay together still do.
+std::optional<Era> Relocation::choose_target() const {
+  const auto devices =
+      library::GrantReader::survey(worker_, std::max(added_at_, Instant::clock::now() - kRoomComesWithin));
+  std::vector<Era> eras = lender_.confinement();
+  std::ranges::copy(holder_.eras(), std::back_inserter(eras));
+  for (const Era era : eras) {
+    const auto found = devices.drains.find(raw(era));
+    if (found != devices.drains.end() ? !found->second : devices.all_up && raw(era) != frozen_[0].from.era)
+      return era;
+  }
+  return std::nullopt;
+}
+
 // On a thread of its own.
-Relocation::Moves Relocation::copy(Worker& worker, Moves moves) {
+Relocation::Moves Relocation::copy(Worker& worker, Moves moves, std::optional<Era> target) {
   try {
     Bytes bytes(kBlockBytes);
     auto next = moves.begin();
-    for (Result<Claim>& claim : worker.claim_many(std::vector<ClaimRequest>(moves.size()), kCopyTimeout)) {
+    for (Result<Claim>& claim : claim_on(worker, target, moves.size())) {
       moves.front().failed |= !claim.ok() && claim.error().failure() == Failure::kUnavailable;
+      moves.front().met_quota |= !claim.ok() && claim.error().failure() == Failure::kQuota;
       if (!claim.ok() || claim.value().permit(0).era == next->from.era) continue;
       worker.load(next->from, 0, bytes, kCopyTimeout);
       claim.value().write(0, bytes, kCopyTimeout);
       next++->copy = std::move(claim.value());
     }
+  } catch (const Refused&) {
+    // The device has no memory left, which is a lack of room.
   } catch (const std::exception& error) {
     spdlog::info("cannot move a block: {}", error.what());
     moves.front().failed = true;
@@ -99,6 +129,7 @@ void Relocation::keep_within_reach_of_deletes(Moves& moves) {
     const Era era{move.copy->permit(0).era};
     if (std::ranges::count(standing.enrolled, era) > 0) continue;
     if (std::ranges::count(standing.refusing, era) > 0 && !may_do_better) {
+      report({move.id}, &DrainReport::Dropped::out_of_reach, true);
       store_.evict_shared_values_in(move.id);
       made_way_at_ = now;
     } else {
@@ -112,7 +143,8 @@ void Relocation::finish(Moves moves) {
   keep_within_reach_of_deletes(moves);
   const Instant now = Instant::clock::now();
   const bool found_room = moves.front().copy.has_value();
-  if (std::exchange(moves.front().failed, false)) outage_at_ = now;
+  const bool failed = std::exchange(moves.front().failed, false);
+  const bool met_quota = std::exchange(moves.front().met_quota, false);
   for (Move& move : std::views::reverse(moves)) {
     if (!still_holds(move)) continue;
     std::optional<Claim> claim = std::exchange(move.copy, std::nullopt);
@@ -122,21 +154,40 @@ void Relocation::finish(Moves moves) {
       waiting_.push_back(std::move(move));
     }
   }
-  holder_.release_replaced();
-  if (found_room) {
-    moved_at_ = now;
-    next_eviction_ = 1;
-    return;
-  }
+  if (!found_room) return judge_failure(failed, met_quota);
+  moved_at_ = tried_at_ = now;
+  refused_for_ = outage_for_ = 0s;
+  next_eviction_ = 1;
+}
+
+// Only a lack of room or a device's silence costs values. A busy device or absent managers cost time.
+void Relocation::judge_failure(bool failed, bool met_quota) {
+  const Instant now = Instant::clock::now();
+  const Instant before = std::exchange(tried_at_, now);
   try_again_at_ = now + kTryAgainAfter;
   drop_undrained();
-  // A claim is also refused while the device that has the room is silent.
-  const Instant due = std::max({moved_at_, outage_at_, made_way_at_}) + kRoomComesWithin;
-  const auto devices = library::GrantReader::survey(worker_, std::min(due, now));
-  if (!devices.all_up) outage_at_ = now;
-  const bool lacks_room = now > due && devices.all_up && devices.host_may_hold;
+  const auto devices =
+      library::GrantReader::survey(worker_, std::max(before, now - kCopyTimeout) - kLongestRefusal);
+  // While the drained device itself is silent, no eviction would end its drain.
+  if (waiting_.empty() || !devices.drains.contains(waiting_.front().from.era)) return;
   if (devices.host_is_drained.value_or(false)) return;  // so its values go to other hosts
-  if (lacks_room || now > moved_at_ + kLongestOutage) evict_coldest();
+  if (!devices.all_up) {
+    refused_for_ = 0s;
+    outage_for_ += std::min(now - before, kCopyTimeout);
+    if (outage_for_ > kLongestOutage) evict_coldest(next_eviction_, &DrainReport::Dropped::out_of_reach);
+    return;
+  }
+  const bool awaits_managers = met_quota && devices.quota_left > 0;
+  if (failed || holder_.has_replaced() || (met_quota && devices.quota_is_stuck)) {
+    refused_for_ = 0s;
+    return;
+  }
+  refused_for_ += std::min(now - before, kLongestRefusal);
+  if (!devices.host_may_hold || refused_for_ <= (awaits_managers ? kLongestOutage : kRoomComesWithin)) return;
+  const bool is_at_quota = met_quota && !awaits_managers;
+  if (is_at_quota || next_eviction_ == kEvictionsGrowBy) refused_for_ = 0s;
+  evict_coldest(is_at_quota ? (waiting_.size() - 1) / kRoundsAtQuota + 1 : next_eviction_,
+                &DrainReport::Dropped::without_room);
 }
 
 void Relocation::drop_undrained() {
@@ -146,16 +197,24 @@ void Relocation::drop_undrained() {
   }
 }
 
-// A few at first, since under a quota that makes the room for all the rest, once a manager has moved it.
-void Relocation::evict_coldest() {
+void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_shared) {
+  const uint64_t count = store_.count_values([&](const IndexEntry& entry) {
+    return (!only_shared || is_shared(entry.space)) && store_.has_piece_in(entry, ids);
+  });
+  reporter_.change([&](DrainReport& report) { report.by_devices.*cause += count; });
+}
+
+// A few at first, since other hosts may yet make room for the rest.
+void Relocation::evict_coldest(size_t count, Cause cause) {
   std::set<BlockId> ids;
-  for (; ids.size() < next_eviction_ && !waiting_.empty(); waiting_.pop_front()) {
+  for (; ids.size() < count && !waiting_.empty(); waiting_.pop_front()) {
     if (still_holds(waiting_.front())) ids.insert(waiting_.front().id);
   }
-  if (next_eviction_ == kEvictionsGrowBy) made_way_at_ = Instant::clock::now();
-  next_eviction_ = waiting_.empty() ? 1 : kEvictionsGrowBy * next_eviction_;
+  next_eviction_ = std::min<size_t>(kEvictionsGrowBy * next_eviction_, kMaxCacheBlocks);
   spdlog::info("giving back {} blocks, for which the other devices have no room", ids.size());
+  report(ids, cause);
   store_.evict_blocks(std::vector(ids.begin(), ids.end()));
+  tried_at_ = Instant::clock::now();
 }
 
 }  // namespace tenure::cache

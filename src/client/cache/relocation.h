@@ -8,14 +8,14 @@
 #include <future>
 
 #include "client/cache/block_holder.h"
-#include "client/cache/sharing/lender.h"
+#include "client/cache/departure.h"
 
 namespace tenure::cache {
 
 class Relocation {
  public:
-  Relocation(Worker& worker, BlockHolder& holder, Store& store, const Lender& lender)
-      : worker_(worker), holder_(holder), store_(store), lender_(lender) {}
+  Relocation(Worker& worker, BlockHolder& holder, Store& store, const Lender& lender, DrainReporter& reporter)
+      : worker_(worker), holder_(holder), store_(store), lender_(lender), reporter_(reporter) {}
 
   // REQUIRES: the coldest come first.
   void add(std::span<const BlockId> ids);
@@ -28,26 +28,34 @@ class Relocation {
     Permit from;
     std::optional<Claim> copy;
     bool failed = false;  // for another reason than a lack of room
+    bool met_quota = false;
   };
   using Moves = std::vector<Move>;
 
-  static Moves copy(Worker& worker, Moves moves);
+  static Moves copy(Worker& worker, Moves moves, std::optional<Era> target);
+  std::optional<Era> choose_target() const;
   bool still_holds(const Move& move) const { return store_.holds(move.id, move.from); }
   void keep_within_reach_of_deletes(Moves& moves);
   void finish(Moves moves);
   void drop_undrained();
-  void evict_coldest();
+  void judge_failure(bool failed, bool met_quota);
+  using Cause = uint32_t DrainReport::Dropped::*;
+  void report(const std::set<BlockId>& ids, Cause cause, bool only_shared = false);
+  void evict_coldest(size_t count, Cause cause);
 
   Worker& worker_;
   BlockHolder& holder_;
   Store& store_;
   const Lender& lender_;
+  DrainReporter& reporter_;
   std::deque<Move> waiting_;  // the coldest first
   Moves frozen_;              // until their writers have finished, or been given up
   std::future<Moves> copying_;
   Instant added_at_{};
   Instant moved_at_{};
-  Instant outage_at_{};
+  Instant tried_at_{};
+  Duration refused_for_{};  // these two are since the last move, without this process's own pauses
+  Duration outage_for_{};
   Instant made_way_at_{};
   Instant try_again_at_{};
   size_t next_eviction_ = 1;  // blocks

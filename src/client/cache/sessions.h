@@ -23,6 +23,8 @@ class Sessions {
   bool serve_waiting();
   // Whether the keeper should poll instead of sleeping, because a user makes one set after another.
   bool polls();
+  // Whether a set waits for more blocks than other hosts have given up so far.
+  bool gathers() const;
   size_t count() const { return sessions_.size(); }
 
  private:
@@ -31,6 +33,7 @@ class Sessions {
     std::vector<Wanted> values;
     Instant since;
     std::optional<Grouping> grouping;
+    BlockCount blocks_before = 0;  // in the store
   };
   // Its reservations stand however slow its user is, unless that is paused and another finds no room, or
   // they hold up a drain.

@@ -7,6 +7,13 @@ namespace {
 
 constexpr Duration kReadingLasts = 50ms;
 
+std::optional<size_t> device_of(const worker::Router& router, std::optional<uint64_t> era) {
+  for (const size_t device : worker::members(router.live())) {
+    if (router.tenancy(device)->session.era() == era) return device;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool GrantReader::update(const Worker& worker, Grant& grant) {
@@ -32,6 +39,7 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
     devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
     if (quota && quota->left > 0) devices.quota_left = quota->left;
+    devices.quota_is_stuck = quota && !quota->movable && router.serving().count() > 1;
     if (router.answering().any() && survey.has_read(router.answering(), since)) {
       const std::optional<worker::Survey::Quota> shown = survey.quota(router.answering(), since);
       devices.host_is_drained = shown && shown->blocks == 0;
@@ -45,18 +53,40 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
   return devices;
 }
 
+bool GrantReader::await_device(const Worker& worker, uint64_t era, Duration patience) {
+  std::map<uint64_t, bool> drains;
+  poll_until(patience, 100us, [&, since = Instant::clock::now()] {
+    drains = survey(worker, since).drains;
+    bool is_late = false;
+    worker.engine_->prompt([&](worker::WorkerCore& core) {
+      const std::optional<size_t> device = device_of(core.router(), era);
+      is_late = device && !core.router().prompt()[*device];
+      if (device) core.router().tenancy(*device)->session.lateness().need();
+    });
+    return drains.contains(era) && !is_late;
+  });
+  return drains.contains(era) && !drains[era];
+}
+
+void GrantReader::report_drains(const Worker& worker, const DrainReport& report) {
+  worker.engine_->prompt([&report](worker::WorkerCore& core) {
+    for (const size_t device : worker::members(core.router().answering())) {
+      worker::DeviceSession& session = core.router().tenancy(device)->session;
+      const uint64_t slot = Layout::slot_index(session.identity().head, session.identity().slot);
+      if (!session.claims().features().has(Feature::kDrainReports)) continue;
+      std::ignore =
+          session.claims().store(session.layout().labels.at(slot) + kDrainReportOffset, bytes_of(report));
+    }
+  });
+}
+
 void GrantReader::accept_only_in(const Worker& worker, const std::set<uint64_t>& eras) {
   worker.engine_->with_core([&eras](worker::WorkerCore& core) { core.extents().accept_only_in(eras); });
 }
 
 void GrantReader::favour(const Worker& worker, std::optional<uint64_t> era) {
-  worker.engine_->with_core([era](worker::WorkerCore& core) {
-    std::optional<size_t> favourite;
-    for (const size_t device : worker::members(core.router().live())) {
-      if (core.router().tenancy(device)->session.era() == era) favourite = device;
-    }
-    core.room().favour(favourite);
-  });
+  worker.engine_->with_core(
+      [era](worker::WorkerCore& core) { core.room().favour(device_of(core.router(), era)); });
 }
 
 }  // namespace tenure::library

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "core/protocol/drain_report.h"
 #include "core/protocol/grant.h"
 #include "tenure/tenure.h"
 
@@ -19,6 +20,7 @@ struct GrantReader {
     bool all_read = false;
     bool host_may_hold = false;           // all were read, and its quota is not zero
     uint64_t quota_left = 0;              // in blocks, if all were read and it has a quota
+    bool quota_is_stuck = false;          // no manager is there to move its parts
     std::optional<bool> host_is_drained;  // by those that answer, once they were read
     std::map<uint64_t, bool> drains;      // by era, of those that were read
   };
@@ -26,6 +28,10 @@ struct GrantReader {
   static Devices survey(const Worker& worker, std::chrono::steady_clock::time_point since);
   // The worker's claims try the device of that era first, until the next call.
   static void favour(const Worker& worker, std::optional<uint64_t> era);
+  // Waits until the device of that era answers promptly. False if it does not, or is being drained.
+  static bool await_device(const Worker& worker, uint64_t era, std::chrono::nanoseconds patience);
+  // To every device that takes it. It does not wait.
+  static void report_drains(const Worker& worker, const DrainReport& report);
   // The worker's accepts pass over the offers of other eras, until the next call.
   static void accept_only_in(const Worker& worker, const std::set<uint64_t>& eras);
 };

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "control/pool/pursuit.h"
+#include "core/protocol/drain_report.h"
 
 namespace tenure::control {
 
@@ -18,6 +19,7 @@ struct WorkerStatus {
   SlotRecord record{};
   std::string name;
   std::string version;
+  std::optional<DrainReport> drains;  // if it is a cache's keeper
 };
 
 struct DeviceStatus {

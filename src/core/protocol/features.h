@@ -10,16 +10,17 @@ namespace tenure {
 enum class Feature : uint8_t {
   kPackedFrames = 0,
   kSweep = 1,
-  kQuorum = 2,        // the annex has the servers' names
-  kWitnesses = 3,     // an agent shows the counts of its workers that have ended
-  kManyDevices = 5,   // the party can use a pool of more than 16
-  kBookings = 6,      // see booking.h
-  kLetters = 8,       // the pool-wide cache
-  kFenceWorkers = 9,  // see Fence::workers_only
-  kStripes = 10,      // see greeting.h
-  kGcm = 13,          // records are sealed with AES-256-GCM
-  kPadding = 14,      // a frame's header may be followed by padding
-  kDirect = 15,       // see core/net/direct.h
+  kQuorum = 2,         // the annex has the servers' names
+  kWitnesses = 3,      // an agent shows the counts of its workers that have ended
+  kManyDevices = 5,    // the party can use a pool of more than 16
+  kBookings = 6,       // see booking.h
+  kLetters = 8,        // the pool-wide cache
+  kFenceWorkers = 9,   // see Fence::workers_only
+  kStripes = 10,       // see greeting.h
+  kDrainReports = 12,  // see drain_report.h
+  kGcm = 13,           // records are sealed with AES-256-GCM
+  kPadding = 14,       // a frame's header may be followed by padding
+  kDirect = 15,        // see core/net/direct.h
 };
 
 struct Features {
@@ -40,6 +41,7 @@ struct Features {
 inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kPackedFrames)
                                              .with(Feature::kStripes)
+                                             .with(Feature::kDrainReports)
                                              .with(Feature::kGcm)
                                              .with(Feature::kPadding)
                                              .with(Feature::kDirect)

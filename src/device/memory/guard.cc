@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "core/protocol/drain_report.h"
+
 namespace tenure::device {
 namespace {
 
@@ -87,6 +89,8 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (caller.role == Role::kWorker) {
     const Address own = layout.records.at(Layout::slot_index(caller.head, caller.slot));
     if (address == own + offsetof(WorkerRecord, held) && within(own, own + sizeof(WorkerRecord))) return true;
+    const Address report = layout.labels.at(first_label + raw(caller.slot)) + kDrainReportOffset;
+    if (address == report && length == sizeof(DrainReport)) return true;
     const Address answer = layout.requests.at(raw(caller.head)) +
                            (kRequestAreaBytes - kAnswersBytes + raw(caller.slot) * sizeof(uint64_t));
     if (within(answer, answer + sizeof(uint64_t))) return true;

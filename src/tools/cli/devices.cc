@@ -10,6 +10,7 @@
 #include "core/config/runtime_folder.h"
 #include "tools/cli/change.h"
 #include "tools/cli/command.h"
+#include "tools/cli/drain_costs.h"
 #include "tools/cli/progress.h"
 
 namespace tenure::cli {
@@ -139,6 +140,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
   }
   control::Heads heads;
   device.stop_asking();  // a head has room for only a few requests
+  const DrainReports earlier = drain_reports(device.status());
   // New memory that still waits for the policy does not drain yet, but grants nothing.
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
   DrainProgress progress(common);
@@ -167,8 +169,10 @@ int drain(const Common& common, const DeviceFlags& flags) {
                                            "{} blocks are still held on it. Wait longer, or take them with "
                                            "`tenure device remove {} --force`.",
                                            heads.held(), device.index());
-  report(common, {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty}},
-         fmt::format("Device {} grants no more claims, and {}", device.index(), state));
+  const DrainCost cost = cost_of_device_drain(earlier, drain_reports(device.status()));
+  report(common,
+         {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty}, {"cache", cost.counts}},
+         fmt::format("Device {} grants no more claims, and {}{}", device.index(), state, cost.sentences));
   require_complete(common, outcome);
   return is_empty ? 0 : 1;
 }

@@ -12,6 +12,7 @@
 #include "tools/cli/attached.h"
 #include "tools/cli/change.h"
 #include "tools/cli/command.h"
+#include "tools/cli/drain_costs.h"
 #include "tools/cli/options.h"
 #include "tools/cli/progress.h"
 
@@ -22,6 +23,7 @@ using cluster::Config;
 using cluster::HostConfig;
 
 constexpr Duration kAttachPatience = 60s;
+constexpr Duration kCountsComeWithin = 10s;
 
 struct MembershipFlags {
   std::string host, name, size, address;
@@ -262,6 +264,9 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   const Config config = cluster::load_config(common.dir);
   const HostConfig& host = config.host(flags.host);
   HostOnPool member(config, host.head);
+  const auto told = [&] { return drain_reports(member.status())[host.head]; };
+  // What its cache has told so far is of an earlier drain, unless this command goes on with that one.
+  const uint32_t earlier = member.policy().drained() ? 0 : told().host_drains;
   member.set_drained(true);
   DrainProgress progress(common);
   poll_until(flags.wait.value_or(60s), 100ms, [&] {
@@ -274,10 +279,22 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
     if (member.all_reached()) member.complete_drain();
     return member.held() == 0 && member.all_reached();
   });
+  // The last block can be empty a moment before the keeper has counted.
+  poll_until(kCountsComeWithin, 100ms, [&] {
+    if (member.held() > 0 || !told().is_leaving()) return true;
+    member.look();
+    return false;
+  });
+  const DrainCost cost = told().host_drains == earlier ? DrainCost() : cost_of_host_drain(told());
   const bool drained = member.held() == 0 && member.all_reached() && member.complete();
   report(common,
-         {{"head", raw(host.head)}, {"name", host.name}, {"blocks", member.held()}, {"drained", drained}},
-         fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, member.held(),
+         {{"head", raw(host.head)},
+          {"name", host.name},
+          {"blocks", member.held()},
+          {"drained", drained},
+          {"cache", cost.counts}},
+         fmt::format("{} now has a quota of 0, and holds {} blocks.{} {}", host.name, member.held(),
+                     cost.sentences,
                      drained ? "It is drained."
                      : !member.all_reached()
                          ? "It may hold more on a device that does not answer or serve."

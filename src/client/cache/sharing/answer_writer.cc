@@ -52,6 +52,11 @@ class AnswerWriter {
     // A touch too, lest it land on the entry's next value.
     const EntryId id = value->entry.id();
     if (!loans_.lend(index_, value->entry)) return std::nullopt;
+    // A drain keeps a block's old place only for what is lent by then.
+    if (index_.has_moved(*value)) {
+      loans_.take_back({&id, 1});
+      return std::nullopt;
+    }
     index_.touch(value->entry);
     const bool encloses = ask_.errand == Errand::kGet && key.takes(value->size);
     encloses && !places.empty() ? draft_.lent.push_back(id) : loans_.take_back({&id, 1});

@@ -37,6 +37,13 @@ std::vector<KeyHash> Loans::take_changed(size_t most) {
   return taken;
 }
 
+std::vector<EntryId> Loans::lent() const {
+  const MutexLock lock(mutex_);
+  std::vector<EntryId> values;
+  for (const auto& [value, count] : counts_) values.push_back(value);
+  return values;
+}
+
 bool Loans::is_lent(EntryId value, bool wants) {
   const MutexLock lock(mutex_);
   if (!counts_.contains(value)) return false;

@@ -24,6 +24,7 @@ class Loans {
 
   // For the store, about a value that it has withdrawn. If it `wants` the room, the letters are cut short.
   bool is_lent(EntryId value, bool wants);
+  std::vector<EntryId> lent() const;
   // The value has come or gone.
   void note_change(const KeyHash& hash);
 

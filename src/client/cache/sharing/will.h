@@ -26,9 +26,9 @@ class Will {
   enum class Condition : uint8_t { kReadable, kOutOfReach, kGone };
   using Examine = std::function<Condition(const Value&)>;
   struct Tally {
-    uint64_t passed_on = 0;
-    uint64_t without_room = 0;
-    uint64_t out_of_reach = 0;  // the value was, or an heir that may have had room
+    uint32_t passed_on = 0;
+    uint32_t without_room = 0;
+    uint32_t out_of_reach = 0;  // the value was, or an heir that may have had room
   };
 
   Will(std::span<const Value> values, Examine examine);

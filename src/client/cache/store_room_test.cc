@@ -26,5 +26,14 @@ TEST(Store, AwaitsTheRoomOfARecalledValueUntilItHasFreedIt) {
   }
 }
 
+TEST(Store, PutsALargeValueIntoSmallGapsBeforeItEvicts) {
+  TestCache cache;
+  for (int key = 0; key < 256; ++key) ASSERT_TRUE(cache.set(std::to_string(key), 64 << 10));
+  for (int key = 0; key < 256; key += 2) cache.index->erase(cache.name(std::to_string(key)));
+  cache.store->collect_erased();
+  EXPECT_TRUE(cache.set("large", 2 * kBlockBytes));
+  EXPECT_EQ(cache.store->values(), 129);
+}
+
 }  // namespace
 }  // namespace tenure::cache

@@ -1,0 +1,85 @@
+#include "client/cache/departure.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/library/grant_reader.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr Duration kReadingLasts = 3s;
+constexpr int kReportRepeats = 40;  // since a store is lost with its link
+
+}  // namespace
+
+void DrainReporter::change(absl::FunctionRef<void(DrainReport&)> edit) {
+  edit(report_);
+  repeats_ = kReportRepeats;
+  tend();
+}
+
+void DrainReporter::tend() {
+  if (repeats_ == 0) return;
+  --repeats_;
+  library::GrantReader::report_drains(worker_, report_);
+}
+
+void Departure::begin() {
+  if (since_ || store_.block_count() == 0) return;
+  since_ = Instant::clock::now();
+  unshared_ = 0;
+  reporter_.change([](DrainReport& report) { ++report.host_drains; });
+}
+
+void Departure::begin_if_drained() {
+  const auto devices = library::GrantReader::survey(worker_, Instant::clock::now() - kReadingLasts);
+  if (devices.host_is_drained.value_or(false)) begin();
+}
+
+bool Departure::recheck() {
+  if (since_ && library::GrantReader::survey(worker_, *since_).host_may_hold) end({}, unshared_);
+  return is_under_way();
+}
+
+bool Departure::step() {
+  if (!since_) return false;
+  if (!bequest_ && store_.has_shared_values()) {
+    if (store_.has_shared_writers()) return false;
+    lender_.bequeath(bequest_ = std::make_shared<BequestNews>());
+  }
+  Will::Tally tally;
+  if (bequest_) {
+    lender_.start();
+    store_.release_empty_blocks();  // in a full pool, the heirs wait for them
+    const MutexLock lock(bequest_->mutex);
+    unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
+    if (!bequest_->outcome) return false;
+    tally = *bequest_->outcome;
+  }
+  // The managers' figures outlast a drain that is called off.
+  const auto devices =
+      library::GrantReader::survey(worker_, std::max(*since_, Instant::clock::now() - kReadingLasts));
+  if (!devices.host_is_drained || devices.host_may_hold) return false;
+  if (bequest_) {
+    spdlog::info("other hosts took {} of {} shared values; {} found no room, and {} could not be moved",
+                 tally.passed_on, tally.passed_on + tally.without_room + tally.out_of_reach,
+                 tally.without_room, tally.out_of_reach);
+  }
+  end(tally,
+      unshared_ + store_.count_values([](const IndexEntry& entry) { return !is_shared(entry.space); }));
+  return true;
+}
+
+void Departure::end(const Will::Tally& tally, uint64_t unshared) {
+  since_.reset();
+  lender_.bequeath(bequest_ = nullptr);
+  reporter_.change([&](DrainReport& report) {
+    report = {report.host_drains + 1,
+              tally.passed_on,
+              {tally.without_room, tally.out_of_reach},
+              unshared,
+              report.by_devices};
+  });
+}
+
+}  // namespace tenure::cache

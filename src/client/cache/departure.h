@@ -1,0 +1,51 @@
+// Empties the cache of a drained host, once the other members have had the chance to take its shared values.
+#pragma once
+
+#include "client/cache/sharing/lender.h"
+#include "client/cache/store.h"
+#include "core/protocol/drain_report.h"
+
+namespace tenure::cache {
+
+class DrainReporter {
+ public:
+  explicit DrainReporter(Worker& worker) : worker_(worker) {}
+
+  // Call it before the blocks in question are released, since a command reads it once they are free.
+  void change(absl::FunctionRef<void(DrainReport&)> edit);
+  // To be called a few times a second.
+  void tend();
+
+ private:
+  Worker& worker_;
+  DrainReport report_;
+  int repeats_ = 0;
+};
+
+class Departure {
+ public:
+  Departure(Worker& worker, Store& store, Lender& lender, DrainReporter& reporter)
+      : worker_(worker), store_(store), lender_(lender), reporter_(reporter) {}
+
+  // No room may be reserved from then on.
+  void begin();
+  void begin_if_drained();
+  bool is_under_way() const { return since_.has_value(); }
+  // Ends it if the host is no longer drained. True if it goes on.
+  bool recheck();
+  // True if it has ended, and all blocks should go back now.
+  bool step();
+
+ private:
+  void end(const Will::Tally& tally, uint64_t unshared);
+
+  Worker& worker_;
+  Store& store_;
+  Lender& lender_;
+  DrainReporter& reporter_;
+  std::optional<Instant> since_;
+  std::shared_ptr<BequestNews> bequest_;  // once the last writers have finished
+  uint64_t unshared_ = 0;                 // values that have made way for it
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,47 @@
+"""A cache gets the room that is there for it, where it wants it."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from faults import paused
+from harness import BLOCK, wait_until
+from sharing import start_members
+
+PAGE = bytes(BLOCK)
+
+
+def test_a_full_cache_evicts_nothing_once_its_keeper_has_a_new_device(configure, open_cache):
+    cluster = start_members(configure, hosts=1, size="8MiB", transport="tcp")
+    cache = open_cache(cluster)
+    assert all(cache.set_many(dict.fromkeys("abcd", PAGE)))
+    with paused(cluster.agents[0]):  # so that the keeper can dial as soon as it hears
+        cluster.tenure("device", "add", "--size", "64MiB", check=False)
+        cluster.device_daemon(1).start()
+        wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
+    port = int(cluster.config["device"][1]["address"].rpartition(":")[2])
+    keeper = cache.stats().keeper_pid
+
+    def has_dialled():
+        with open("/proc/net/tcp") as table:
+            sockets = {
+                f"socket:[{row[9]}]" for row in map(str.split, table) if row[2].endswith(f":{port:04X}")
+            }
+        return any(
+            os.path.basename(os.path.realpath(fd)) in sockets for fd in os.scandir(f"/proc/{keeper}/fd")
+        )
+
+    wait_until(has_dialled)
+    assert cache.set("e", PAGE) and all(cache.exists_many([*"abcd"]))
+
+
+def test_a_large_set_waits_for_as_long_as_blocks_keep_coming(configure, open_cache):
+    cluster = start_members(configure, hosts=2, size="128MiB")
+    cache, worker = open_cache(cluster), cluster.connect(1)
+    claims = [worker.claim(1, wait=True, timeout=30) for _ in range(64)]
+    with ThreadPoolExecutor(1) as pool:
+        stored = pool.submit(cache.set, "large", bytes(16 * BLOCK))
+        while claims and not stored.done():
+            claims.pop().release()
+            time.sleep(0.2)
+        assert stored.result()

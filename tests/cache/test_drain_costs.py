@@ -1,0 +1,115 @@
+"""What a drain costs where room is short or slow to come, and what its command says of that."""
+
+import contextlib
+import time
+
+from faults import paused
+from harness import BLOCK, wait_until, watch
+from keepers import LARGE, READERS, freeze, index_of, keeper_paused
+from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members
+from values import MIB, spawn_user, value_of
+
+
+def fill(cache, count, size=BLOCK):
+    assert all(cache.set_many((str(number), bytes(size)) for number in range(count)))
+
+
+@contextlib.contextmanager
+def only_on_device_0(cluster):
+    cluster.tenure("device", "drain", 1)
+    yield
+    cluster.tenure("device", "undrain", 1)
+
+
+def held_on(cluster, index):
+    device = cluster.status()["devices"][index]
+    return device["total"] - device["free"]
+
+
+def test_a_hosts_drain_says_what_it_passed_on_and_dropped(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    assert cluster.json("host", "drain", 0)["cache"] is None
+    cluster.tenure("quota", 0, "none")
+    heir = open_cache(cluster, 1, shared=True, capacity=2 * BLOCK)
+    fill(open_cache(cluster, shared=True), 5, MIB)
+    fill(open_cache(cluster), 7, 100)
+    assert heir.set("own", bytes(MIB))
+    said = cluster.tenure("host", "drain", 0).stdout
+    assert "passed 3 shared values on. Dropped 2 shared values for which no other member had room" in said
+    counts = {"passed_on": 3, "dropped_without_room": 2, "dropped_out_of_reach": 0, "dropped_private": 7}
+    assert cluster.json("host", "drain", 0)["cache"] == counts
+    cluster.tenure("quota", 0, "none")
+    assert cluster.json("host", "drain", 0)["cache"] is None
+    assert not any(device["rejections"] for device in cluster.status()["devices"])
+    cluster.audit()
+
+
+def test_a_hosts_drain_says_that_no_member_took_its_shared_values(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    fill(open_cache(cluster, shared=True), 1)
+    assert cluster.json("host", "drain", 0)["cache"]["dropped_without_room"] == 1
+
+
+def test_a_devices_drain_says_what_it_dropped(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    with only_on_device_0(cluster):
+        fill(cache := open_cache(cluster), 16, MIB)
+    with cluster.connect(1).claim(5, wait=True, timeout=30):
+        counts = cluster.json("device", "drain", 0)["cache"]
+    assert counts == {"dropped_without_room": 10, "dropped_out_of_reach": 0} and cache.stats().values == 6
+
+
+def test_a_cache_at_its_quota_makes_way_in_proportion(configure, open_cache):
+    """The room is used once in each round of the managers, so with one block a large cache takes hours."""
+    cluster = start_members(configure, hosts=1, devices=2, size="1GiB")
+    with only_on_device_0(cluster):
+        fill(cache := open_cache(cluster, capacity=65 * BLOCK), 65)
+    cluster.tenure("quota", 0, "130MiB")
+    cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: held_on(cluster, 1) > 6)
+    assert cache.stats().values == 62
+
+
+def test_absent_managers_cost_a_drain_under_a_quota_no_value(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    with only_on_device_0(cluster):
+        fill(cache := open_cache(cluster, capacity=8 * BLOCK), 8)
+    cluster.tenure("quota", 0, "20MiB")
+    with contextlib.ExitStack() as stack:
+        with keeper_paused(cache):
+            cluster.tenure("device", "drain", 0, "--wait", "1s", check=False)
+            stack.enter_context(paused(*cluster.managers))
+        wait_until(lambda: "being drained" in index_of(cluster).with_suffix(".log").read_text())
+        assert not watch(lambda: cache.stats().evictions, 6)
+    cluster.tenure("device", "drain", 0)
+    assert cache.stats().values == 8
+
+
+def test_a_get_that_is_under_way_outlasts_the_move_of_its_value(configure, open_cache, tmp_path):
+    cluster = start_members(configure, hosts=2, devices=2)
+    value = value_of("key", 32 * MIB)
+    with only_on_device_0(cluster):
+        assert open_cache(cluster, shared=True).set("key", value)
+    get = HeldGet(spawn_member(cluster, 1, WAITS_FOR_HOLDERS), tmp_path / "buffer", "key", len(value))
+    cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: held_on(cluster, 1) == 16)
+    assert get.finish() == len(value) and get.arrived() == value
+    cluster.tenure("device", "drain", 0)
+
+
+def test_a_get_outlasts_any_number_of_moves(configure, open_cache):
+    """The reader runs only while the device that it has yet to turn to stands still."""
+    cluster = start_members(configure, hosts=1, devices=2)
+    with only_on_device_0(cluster):
+        assert open_cache(cluster).set("key", value_of("key", LARGE))
+    user = spawn_user(cluster, timeout=600)
+    freeze(cluster, user, f"cache.get('key') == value_of('key', {LARGE})", READERS)
+    for device in [0, 1] * 5:
+        cluster.tenure("device", "drain", device)
+        cluster.tenure("device", "undrain", device)
+        with paused(cluster.devices[1 - device]):
+            user.resume()
+            time.sleep(0.2)
+            user.pause()
+    user.resume()
+    assert user.finish()
