@@ -6,4 +6,4 @@
 - **Fix.** A fenced connection is dialled again only with a new tenancy. Stating a capacity starts nothing.
 - **Attempts.** Dialling only while the grant has a credential changed nothing.
 - **Still open.** A keeper whose host was a member and no longer is tries every 2 s once it has lost its connection, until it is restarted. It has no other way to learn that it is a member again.
-- **Test.** The last two of `tests/cache/test_shared_cache_answers.py`.
+- **Test.** `test_a_banned_hosts_idle_keeper_stops_trying`, `test_a_refused_open_does_not_make_the_keeper_listen`.

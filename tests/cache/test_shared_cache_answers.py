@@ -9,8 +9,8 @@ import pytest
 
 import tenure
 from faults import dead
-from harness import wait_until
-from keepers import keeper_paused
+from harness import wait_until, watch
+from keepers import keeper_paused, stop_keeper
 from sharing import start_members, start_sharing
 from values import MIB
 from wiretap import LETTERS, Link, Wiretap
@@ -70,3 +70,22 @@ def test_a_refused_open_does_not_make_the_keeper_listen(one_cluster, open_cache)
         open_cache(one_cluster, shared=True, capacity=2 * MIB)
     threads = Path(f"/proc/{private.stats().keeper_pid}/task").glob("*/comm")
     assert "lender\n" not in [name.read_text() for name in threads]
+
+
+@pytest.mark.parametrize(
+    "giver",
+    [
+        0,
+        pytest.param(
+            1, marks=pytest.mark.xfail(reason="it looks like a keeper's", raises=pytest.fail.Exception)
+        ),
+    ],
+)
+def test_a_hand_over_to_a_former_keepers_host_holds_up_no_delete(configure, open_cache, giver):
+    cluster = start_members(configure, hosts=2)
+    cache, reader = (open_cache(cluster, head, shared=True) for head in range(2))
+    assert reader.set("key", b"value") and cache.delete("key")
+    cluster.connect(giver).claim().give(1, "unrelated", lifetime=600)
+    stop_keeper(reader)()
+    if not watch(lambda: cache.delete("key") is False, 30 if giver == 0 else 2):
+        pytest.fail("every delete returned None")

@@ -55,6 +55,18 @@ void CacheArea::enrol(const Caller& keeper) {
     memory_.tokens(keeper.head).keeper = keeper;
 }
 
+bool CacheArea::offers_to_itself(Head head) const {
+  if (get(memory_.head(head).offered) == 0) return false;
+  for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) {
+    const Address record = memory_.layout().offers.at(Layout::offer_index(head, entry));
+    const OfferState offer(get(memory_.at<uint64_t>(record)));
+    const Owner party = Owner::from_bits(offer.party());
+    const bool stands = offer.stage() != OfferStage::kUnused && offer.stage() != OfferStage::kAccepted;
+    if (stands && party.state() == BlockState::kOwned && party.head() == head) return true;
+  }
+  return false;
+}
+
 // A keeper gives before it ends, and the next enrols before it accepts. So the order of these looks matters.
 KeeperRoll CacheArea::roll() {
   KeeperRoll roll{};
@@ -62,8 +74,7 @@ KeeperRoll CacheArea::roll() {
   for (Head head{}; raw(head) < get(memory_.superblock().heads_backed); head = head + 1) {
     Caller& keeper = memory_.tokens(head).keeper;
     if (!keeper.is_attached()) continue;
-    if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk ||
-        get(memory_.head(head).offered) > 0) {
+    if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk || offers_to_itself(head)) {
       roll[raw(head) / 64] |= uint64_t{1} << raw(head) % 64;
     } else {
       keeper.incarnation = {};  // or other workers' offers would bring it back

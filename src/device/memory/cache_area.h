@@ -27,6 +27,7 @@ class CacheArea {
  private:
   uint64_t* word_at(Address address);  // null if it has no memory and can get none, and so is 0
   bool allows(const Caller& caller, const Cas& cas) const;
+  bool offers_to_itself(Head head) const;
   KeeperRoll roll();
   SpinLock& lock_of(Address address) { return locks_[raw(address) / sizeof(HintBucket) % locks_.size()]; }
 
