@@ -1,5 +1,6 @@
 #include "device/memory/post_office.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "device/memory/testing_letters.h"
@@ -160,6 +161,12 @@ TEST_F(Letters, ToAStalledReceiverGiveWayWhenTheSendersAllowanceIsSpent) {
   EXPECT_EQ(ann_.post(kAnns, note, {}, 2), kOk);
   EXPECT_EQ(parts(ann_), "EN");
   EXPECT_EQ(parts(bob_), "C");
+}
+
+// A known issue. A box has one queue for all senders.
+TEST_F(Letters, ExpectedToFailOneMembersFloodOfAsksLeavesRoomForAnothers) {
+  while (ann_.post(kBobs, "") == kOk) continue;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bob_.post(kBobs, ""), kOk), "");
 }
 
 TEST_F(Letters, NothingIsReadOnceTheSenderHasHeardOfTheEnd) {
