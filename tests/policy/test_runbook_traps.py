@@ -2,9 +2,10 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 from faults import dead
-from harness import is_kept, kept_claim, wait_until
+from harness import command, is_kept, kept_claim, wait_until
 from racks import reach_step_2, rotate_to_the_end
 
 
@@ -65,6 +66,30 @@ def test_a_dead_device_can_be_removed_after_a_power_cut_with_one_manager(start_r
     rack.tenure("device", "remove", 1, "--force")
     wait_until(lambda: serves(rack))
     assert rack.state_of(0) == "banned"
+
+
+def test_a_removal_that_was_not_saved_can_be_run_again_and_spares_the_last_device(configure, tmp_path):
+    cluster = configure(hosts=1, devices=2).start()
+    shutil.copytree(cluster.dir / "keys", tmp_path / "copy/keys")
+    shutil.copy(cluster.dir / "cluster.toml", tmp_path / "copy")
+    with dead(*cluster.managers), ThreadPoolExecutor() as threads:
+        first = threads.submit(cluster.tenure, "device", "remove", 1, check=False)
+        wait_until(lambda: cluster.status()["devices"][1]["state"] != "serving")
+        assert "no other device" in command(tmp_path / "copy", "device", "remove", 0, check=False).stderr
+        assert "run the command again" in first.result().stderr
+    cluster.tenure("device", "remove", 1)
+    assert cluster.status()["devices"][0]["state"] == "serving"
+
+
+def test_a_devices_drain_outlasts_a_rotation(start_rack):
+    rack = start_rack(hosts=1, devices=1, managers=1)
+    claim = kept_claim(rack.connect("h0"))
+    with ThreadPoolExecutor() as threads:
+        drain = threads.submit(rack.tenure, "device", "drain", 0, "--wait", "100s")
+        wait_until(lambda: not serves(rack))
+        rotate_to_the_end(rack)
+        claim.release()
+        drain.result()
 
 
 def test_a_manager_is_ready_again_once_its_disk_is_back(configure, tmp_path):

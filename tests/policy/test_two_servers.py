@@ -83,6 +83,14 @@ def test_the_spare_serves_only_once_the_old_server_has_stopped(move, devices):
     move.rack.wait_live(1)
 
 
+def test_a_rotation_does_not_begin_on_the_spare(move):
+    move = move()
+    move.tell("admin", "m0")
+    wait_until(lambda: move.state() == "unnamed", timeout=60)
+    done = move.rack.tenure("keys", "rotate", check=False)
+    assert done.returncode == 1 and "nothing was changed" in done.stderr and "device move" in done.stderr
+
+
 def test_an_address_that_was_changed_by_mistake_costs_no_claim(move):
     move = move()
     with paused(move.rack.daemons["d0"]):

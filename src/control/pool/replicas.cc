@@ -94,7 +94,7 @@ Task<Status> send_fences_due(ManagerPort& port, const Replica& copy) {
 using PartOf = std::function<BlockCount(BlockCount quota)>;
 
 // An allotment may lie above its usual part, where a round has moved it. It goes back whenever the quota
-// falls or the list of devices changes, so that a lower quota binds even while no round can run.
+// falls, so that a lower quota binds even while no round can run.
 std::vector<Cas> allotments_too_high(const Layout& layout, const Replica& copy, const Policy& policy,
                                      const PartOf& part_of) {
   const Policy there = copy.policy();
@@ -102,8 +102,7 @@ std::vector<Cas> allotments_too_high(const Layout& layout, const Replica& copy, 
   for (const Head head : policy.heads_concerned()) {
     const std::optional<BlockCount> quota = policy.limit(head);
     if (!quota) continue;
-    const bool shrinks =
-        !there.limit(head) || quota < there.limit(head) || policy.pool.split != there.pool.split;
+    const bool shrinks = !there.limit(head) || quota < there.limit(head);
     const Allotment allotment = copy.records[raw(head)].allotment;
     BlockCount most = shrinks || allotment.limit() > *quota ? part_of(*quota) : *quota;
     if (!copy.admitting())
@@ -274,6 +273,33 @@ class Settlement {
       policy_.pool.counter_floor = std::max(policy_.pool.counter_floor, birth);
       if (has_past_ || policy_.founded != 0 || party_ == kOperator || !copy.has_caught_up()) continue;
       policy_.founded = copy.heads.now.time_since_epoch().count();
+    }
+    date_suspension();
+  }
+
+  // Each memory has its own clock. One that the command did not see gets the time that another has left.
+  void date_suspension() {
+    const Setting order = policy_.pool.suspended_until;
+    const auto is_dated = [&](size_t device) {
+      return policy_.devices[device].suspended_until.counter() == order.counter();
+    };
+    std::optional<Duration> left;
+    for (size_t device = 0; order.value() != 0 && device < copies_.size(); ++device) {
+      if (copies_[device].serves() && is_dated(device))
+        left = policy_.suspension_end(device) - copies_[device].heads.now;
+    }
+    for (size_t device = 0; left && device < copies_.size(); ++device) {
+      const Replica& copy = copies_[device];
+      if (!copy.has_caught_up()) continue;
+      Setting& own = policy_.devices[device].suspended_until;
+      const DeviceTime end = std::max(copy.heads.now + *left, DeviceTime());
+      const uint32_t second = std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
+      if (!is_dated(device)) {
+        own = std::max(own, {order.counter(), order.author(), second});
+      } else if (!copy.admitting() &&
+                 std::chrono::abs(end - policy_.suspension_end(device)) > 2 * kReadLimit) {
+        own = std::max(own, Setting(own.counter(), own.author() + 1, second));
+      }
     }
   }
 

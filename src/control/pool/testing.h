@@ -57,6 +57,7 @@ class TestPool : public Runtime {
   Duration per_byte{};                      // of a request, on top of that
   Duration per_dial{};                      // dials take turns, those that were given up too
   uint64_t dials = 0;
+  std::array<Duration, kMaxDevices> clock_lead{};
   uint64_t bytes_loaded = 0;
   Features features = kOwnFeatures;  // of the links that open from now on
   // Asked after each request has run. True: its link passes nothing more.
@@ -72,7 +73,8 @@ class TestPool : public Runtime {
       if (pool_.per_dial > 0s)
         last_due_ = pool_.line_ends_ = std::max(pool_.line_ends_, pool_.now()) + pool_.per_dial;
       later([this, identity](device::Rig& rig) {
-        const device::Admission admission = rig.admit(identity, pool_.device_time());
+        const device::Admission admission =
+            rig.admit(identity, pool_.device_time() + pool_.clock_lead[device_]);
         if (admission.status != Status::kOk) return observer_.on_close(admission.status, admission.cause);
         session_ = admission.session;
         observer_.on_open(rig.device->info());
@@ -87,7 +89,8 @@ class TestPool : public Runtime {
       payload.insert(payload.end(), second.begin(), second.end());
       sent_at_ = std::max(sent_at_, pool_.now()) + pool_.per_byte * std::ssize(payload);
       later([this, op, payload](device::Rig& rig) {
-        const device::Client client{&*rig.device, session_, {}, pool_.device_time()};
+        const device::Client client{
+            &*rig.device, session_, {}, pool_.device_time() + pool_.clock_lead[device_]};
         const device::Reply reply = client.send(op, payload);
         rig.drain();
         rig.sink.records.clear();

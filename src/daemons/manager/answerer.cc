@@ -24,17 +24,17 @@ void Answerer::answer(const Copies& copies, bool is_saved, std::bitset<kMaxDevic
     const control::Replica& copy = copies[device];
     // Without its disk it has nothing to give new memory, and must not pass for one that has.
     if (!copy.ok() || !(own_.has_disk || is_ready() || copy.admitting())) continue;
+    const ServerName listed = copy.file().address;
+    if (listed != copy.roll.server &&
+        listed == control::server_name(replicas_.sites()[device].endpoint.address)) {
+      store(device, copy, DeviceFile::kDialledOffset, bytes_of(uint64_t{raw(listed)}));
+    }
     const bool is_sure = is_ready() && !doubted[device];
     const ManagerAnswer answer{static_cast<uint32_t>(copy.roll.question), start_, own_.managers, is_sure,
                                is_saved};
     if (answer != copy.roll.answers[own_.index]) {
       store(device, copy, Roll::kOffset + offsetof(Roll, answers) + own_.index * sizeof answer,
             bytes_of(answer));
-    }
-    const ServerName listed = copy.file().address;
-    if (is_sure && copy.serves() && listed != copy.roll.server &&
-        listed == control::server_name(replicas_.sites()[device].endpoint.address)) {
-      store(device, copy, DeviceFile::kDialledOffset, bytes_of(uint64_t{raw(listed)}));
     }
   }
 }

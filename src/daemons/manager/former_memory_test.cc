@@ -62,10 +62,23 @@ TEST_F(FormerMemory, KeepsOutASpareWithItsNameWhetherItAnswersOrNot) {
   EXPECT_THAT(managers[0]->problem(), HasSubstr("former address"));
 }
 
-TEST_F(FormerMemory, ThatHasTakenTheNewAddressForItsOwnKeepsOutTheSpare) {
-  rig.options.server = control::server_name("1");
+TEST_F(FormerMemory, ThatRestartsWithTheSparesAddressInItsFileKeepsItsName) {
+  rig.options.file.address = rig.options.server = control::server_name("1");
   restart(rig);
-  pool.pass(2s);
+  EXPECT_EQ(attach_after(2s), Status::kOk);
+  const device::Rig& spare = start_spare("1");
+  EXPECT_EQ(obstacle_in(spare.header()), Status::kUnnamed);
+  ASSERT_TRUE(move("0").complete());
+  restart(rig);
+  EXPECT_EQ(obstacle_in(rig.header()), Status::kUnnamed);
+}
+
+// As one of 0.5.0 may have.
+TEST_F(FormerMemory, ThatServesUnderTheSparesNameKeepsItOut) {
+  rig.options.server = control::server_name("1");
+  wipe(0);
+  ASSERT_TRUE(move(std::nullopt).complete());
+  ASSERT_EQ(attach_after(2s), Status::kOk);
   const device::Rig& spare = start_spare("1");
   EXPECT_EQ(obstacle_in(spare.header()), Status::kNotReady);
   EXPECT_THROW(move("0"), std::runtime_error);

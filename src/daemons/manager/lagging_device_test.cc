@@ -39,5 +39,36 @@ TEST_F(LaggingDevice, LetsNoHigherQuotaTakeRoomAway) {
   EXPECT_EQ(rig.manager.read<PolicyRecord>(rig.layout.policy.at(raw(kHead))).allotment.limit(), 40);
 }
 
+TEST_F(LaggingDevice, ThatIsBeingAddedTakesNoRoomAway) {
+  ASSERT_TRUE(pool.run(op().set_quota(kHead, 60)).complete());
+  add_server();
+  managers[0]->extend(pool.sites);
+  pool.pass(3s);
+  EXPECT_EQ(rig.manager.read<PolicyRecord>(rig.layout.policy.at(raw(kHead))).allotment.limit(), 30);
+}
+
+TEST_F(LaggingDevice, ThatWasRemovedFencesNobodyForSilence) {
+  ASSERT_TRUE(pool.run(op().set_silence(3s)).complete());
+  pool.rigs[1].attach(1);
+  ASSERT_TRUE(pool.run(op().set_duty(DeviceIndex{1}, control::Duty::kRemoved)).complete());
+  pool.pass(10s);
+  EXPECT_TRUE(pool.rigs[1].record(1).tenancy.is_live());
+}
+
+TEST_F(LaggingDevice, GetsASuspensionsEndByItsOwnClock) {
+  pool.down[1] = true;
+  ASSERT_TRUE(pool.run(op().suspend_silence(15min)).saved);
+  const auto expect_lead = [this](Duration lead) {
+    pool.clock_lead[1] = lead;
+    pool.pass(3s);
+    const control::Policy policy = pool.run(op().status()).devices[1].policy;
+    EXPECT_LE(std::chrono::abs(policy.suspension_end(1) - policy.suspension_end(0) - lead), 1s);
+  };
+  pool.down[1] = false;
+  expect_lead(2h);
+  wipe(1);
+  expect_lead(1h);
+}
+
 }  // namespace
 }  // namespace tenure::manager

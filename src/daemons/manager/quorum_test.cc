@@ -314,7 +314,7 @@ TEST_F(Quorum, ExpectedToFailADeviceThatWasRemovedWhileOutOfReachAdmitsNoBannedH
 TEST_F(Quorum, MemoryThatGetsANewAddressNeedsNoMoveAndNorDoesTheNextThere) {
   begin(1);
   rig.attach(1);
-  rig.options.server = ServerName{77};
+  rig.options.file.address = rig.options.server = control::server_name(pool.sites[0].endpoint.address);
   restart(rig);
   EXPECT_EQ(attach_after(1s), Status::kOk);
   EXPECT_TRUE(rig.record(1).tenancy.is_live());

@@ -11,6 +11,7 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions
       ring_(options.ring),
       own_(options.server),
       chance_(raw(options.id_if_new)) {
+  if (is_in_a_pool_ && memory.superblock().served_as != ServerName{}) own_ = memory.superblock().served_as;
   roll_.server = own_;
   roll_.readiness = Readiness::kCaughtUp;
   word_at(DeviceFile::kOffset) = std::bit_cast<uint64_t>(options.file);
@@ -36,6 +37,7 @@ void CatchUp::wait_again() {
 void CatchUp::review() {
   if (!is_in_a_pool_) return;
   const std::lock_guard lock(reviewing_);
+  follow_address();
   Roll seen;
   control_.copy_out(Roll::at(memory_.layout()), room_of(seen));
   const Setting name =
@@ -44,13 +46,8 @@ void CatchUp::review() {
     show(Readiness::kUnnamed);
   } else if (seen.readiness == Readiness::kUnnamed) {
     ask();  // changes did not wait for it when the earlier answers were given
-  } else if (seen.readiness == Readiness::kWaiting && is_answered(seen)) {
-    take_name(name, own_);
-  } else if (const ServerName listed = file().address;
-             serves() && listed != ServerName{} && listed != own_ &&
-             get(word_at(DeviceFile::kDialledOffset)) == raw(listed)) {
-    // Its file alone is not enough: that may have the address of the server that is to follow this one.
-    take_name(name, listed);
+  } else if (serves() ? name.value() != raw(own_) : is_answered(seen)) {
+    take_name(name);
   }
   const bool is_asked = std::exchange(rung_for_, seen.question) != seen.question;
   if (ring_ && (is_asked || readiness_ != seen.readiness)) ring_(std::nullopt);
@@ -85,6 +82,15 @@ bool CatchUp::is_named(Setting name) const {
          (named != ServerName{} && named == memory_.superblock().served_as);
 }
 
+// Its file alone is not enough: that may have the address of the server that is to follow this one.
+void CatchUp::follow_address() {
+  const ServerName listed = file().address;
+  if (listed == ServerName{} || listed == own_ || get(word_at(DeviceFile::kDialledOffset)) != raw(listed))
+    return;
+  own_ = listed;
+  show(readiness_);
+}
+
 void CatchUp::ask() {
   show(is_named(get(memory_.at<Setting>(name_))) ? Readiness::kWaiting : Readiness::kUnnamed);
   chance_ = chance_ * 6364136223846793005 + 1442695040888963407;
@@ -94,11 +100,10 @@ void CatchUp::ask() {
 }
 
 // It raises the author and not the counter, so that any move outranks this.
-void CatchUp::take_name(Setting held, ServerName own) {
+void CatchUp::take_name(Setting held) {
   const std::lock_guard lock(control_.lock_of(name_));
   Setting& name = memory_.at<Setting>(name_);
   if (get(name) != held) return;  // that CAS is reviewed next
-  own_ = own;
   if (held.value() != raw(own_)) {
     const Setting same(std::max(held.counter(), 1U), held.author(), raw(own_));
     put(name, std::bit_cast<Setting>(same.bits() + Setting(0, 1, 0).bits()));

@@ -28,8 +28,9 @@ class CatchUp {
   DeviceFile file() const;
   bool is_named(Setting name) const;
   bool is_answered(const Roll& roll) const;
+  void follow_address();
   void ask();
-  void take_name(Setting held, ServerName own);
+  void take_name(Setting held);
   void show(Readiness readiness);
 
   Memory& memory_;

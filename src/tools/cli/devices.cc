@@ -32,10 +32,6 @@ struct DeviceFlags {
   ChangeOptions change;
 };
 
-Duty duty_of(const control::PoolStatus& pool, unsigned index) {
-  return static_cast<Duty>(pool.policy.devices.at(index).duty.value());
-}
-
 void require_complete(const Common& common, const control::ChangeOutcome& outcome) {
   if (!outcome.complete())
     throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
@@ -50,28 +46,27 @@ control::ChangeOutcome recorded(control::ChangeOutcome outcome) {
 class DeviceConsole {
  public:
   DeviceConsole(const Common& common, const DeviceFlags& flags)
-      : console_(common),
+      : client_(loop_, cluster::load_config(common.dir)),
         index_(static_cast<DeviceIndex>(flags.index.value_or(0))),
-        blocks_(console_.config.device(flags.index.value_or(0)).blocks) {}
+        blocks_(view_->config.device(flags.index.value_or(0)).blocks) {}
 
   unsigned index() const { return raw(index_); }
-  control::ChangeOutcome set_duty(Duty duty) {
-    return console_.loop.run(console_.pool.set_duty(index_, duty));
-  }
+  void follow_folder() { view_ = client_.view(); }
+  control::ChangeOutcome set_duty(Duty duty) { return loop_.run(view_->pool.set_duty(index_, duty)); }
   // Each throws unless some device has the change.
   control::ChangeOutcome require(Duty duty) { return recorded(set_duty(duty)); }
   control::ChangeOutcome drain_for_removal() {
-    return recorded(console_.loop.run(console_.pool.drain_for_removal(index_)));
+    return recorded(loop_.run(view_->pool.drain_for_removal(index_)));
   }
-  void overrule_removals() { console_.pool.overrule_removals(); }
-  control::PoolStatus status() { return console_.loop.run(console_.pool.status()); }
-  void refuse_to_undo_removal() { console_.pool.refuse_to_undo_removal(status().policy, index_); }
-  control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
+  void overrule_removals() { view_->pool.overrule_removals(); }
+  control::PoolStatus status() { return loop_.run(view_->pool.status()); }
+  void refuse_to_undo_removal() { view_->pool.refuse_to_undo_removal(status().policy, index_); }
+  control::Heads look() { return loop_.run(view_->pool.heads(index_)); }
 
   // Asks each incarnation until it has been asked once. One that is only offered blocks so far hears the
   // request when it accepts them.
   void ask_for_blocks(const control::Heads& heads, Duration lifetime) {
-    control::ManagerPort& port = console_.pool.port(index_);
+    control::ManagerPort& port = view_->pool.port(index_);
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
       const HeadRecord record = heads.of(head);
       const std::pair holder(head, record.tenancy.number());
@@ -80,7 +75,7 @@ class DeviceConsole {
                               .count = static_cast<uint32_t>(blocks_),
                               .wish = offers::Wish::kRange};
       const Status status =
-          console_.loop.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
+          loop_.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
       if (status == Status::kOk) asked_.insert(holder);
       if (status == Status::kOk || !failed_.insert(holder).second) continue;
       fmt::print(stderr, "tenure: cannot yet ask head {} for its blocks: {}\n", raw(head),
@@ -90,14 +85,14 @@ class DeviceConsole {
 
   // Takes back what ask_for_blocks() asked. Returns whether the device answered.
   bool stop_asking() {
-    auto& port = console_.pool.port(index_);
+    auto& port = view_->pool.port(index_);
     const control::Heads heads = look();
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
-      const auto requests = console_.loop.run(offers::read_requests(port.reader, port.layout, head));
+      const auto requests = loop_.run(offers::read_requests(port.reader, port.layout, head));
       if (!requests) return false;
       for (const offers::Request& request : *requests) {
         if (request.wish != offers::Wish::kRange || request.count != blocks_) continue;
-        console_.loop.run(offers::retract_request(port.reader, port.layout, head, request.until));
+        loop_.run(offers::retract_request(port.reader, port.layout, head, request.until));
       }
     }
     return heads.ok();
@@ -111,7 +106,7 @@ class DeviceConsole {
       if (record.owned + record.offered == 0) continue;
       fences.push_back({.incarnation = record.tenancy.number(), .head = head, .cause = FenceCause::kReclaim});
     }
-    const Status status = console_.loop.run(console_.pool.port(index_).fence(heads.id, fences));
+    const Status status = loop_.run(view_->pool.port(index_).fence(heads.id, fences));
     if (status != Status::kOk)
       throw std::runtime_error(fmt::format("cannot fence the holders: {}", explain(status)));
   }
@@ -121,7 +116,9 @@ class DeviceConsole {
   }
 
  private:
-  Console console_;
+  net::Loop loop_;
+  control::PoolClient client_;
+  std::shared_ptr<control::PoolView> view_ = client_.view();
   const DeviceIndex index_;
   const BlockCount blocks_;
   std::set<std::pair<Head, Incarnation>> asked_;
@@ -145,7 +142,9 @@ int drain(const Common& common, const DeviceFlags& flags) {
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
   DrainProgress progress(common);
   poll_until(flags.wait, kLookAgain, [&] {
+    device.follow_folder();
     heads = device.look();
+    if (heads.is_removed()) return true;
     if (heads.ok()) progress.note(heads.held());
     if (grants() && !device.status().policy.drains(device.index())) return true;
     device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
@@ -201,11 +200,20 @@ void refuse_if_held(const control::Heads& heads, unsigned index) {
       index, heads.held()));
 }
 
-void require_another(const control::PoolStatus& pool, unsigned index) {
+// One that another command has begun to remove does not count.
+bool has_another(const control::PoolStatus& pool, unsigned index) {
   for (unsigned other = 0; other < pool.devices.size(); ++other) {
-    if (other != index && pool.devices[other].heads.ok() && duty_of(pool, other) != Duty::kRemoved) return;
+    const bool stays =
+        !pool.policy.removes(other) && !control::is_of_a_removal(pool.policy.devices[other].duty);
+    if (other != index && pool.devices[other].heads.ok() && stays) return true;
   }
-  throw std::runtime_error("no other device answers, to record the removal; bring one back");
+  return false;
+}
+
+[[noreturn]] void refuse_the_last() {
+  throw std::runtime_error(
+      "no other device answers and stays in the pool, to record the removal; bring one back, or call off its "
+      "removal with `tenure device undrain --force`");
 }
 
 // The device can grant a claim after any look, so the one that counts comes once it drains.
@@ -215,8 +223,10 @@ control::Heads empty_out(DeviceConsole& device, Setting before, bool force) {
   if (had_begun) device.overrule_removals();
   const bool has_order = duty == Duty::kRemoved || !device.is_among(device.drain_for_removal().unreached);
   control::Heads heads = device.look();
-  if (!force && (!heads.ok() || heads.held() > 0 || heads.grants() || !has_order)) {
+  const bool is_last = !has_another(device.status(), device.index());
+  if (is_last || (!force && (!heads.ok() || heads.held() > 0 || heads.grants() || !has_order))) {
     if (duty != Duty::kRemoved && !had_begun) device.set_duty(duty);
+    if (is_last) refuse_the_last();
     refuse_if_held(heads, device.index());
     throw std::runtime_error(fmt::format("device {} has not begun to drain; try again", device.index()));
   }
@@ -244,11 +254,12 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   refuse_if_a_host_is_forgotten(editor.config(), pool);
   control::Heads heads = pool.devices[device.index()].heads;
   if (!flags.force) refuse_if_held(heads, device.index());
-  require_another(pool, device.index());
+  if (!has_another(pool, device.index())) refuse_the_last();
   if (heads.ok()) heads = empty_out(device, pool.policy.devices[device.index()].duty, flags.force);
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
   control::ChangeOutcome outcome = device.require(Duty::kRemoved);
   std::erase_if(outcome.unreached, [&](const auto& each) { return raw(each.device) == device.index(); });
+  if (!outcome.saved) require_complete(common, outcome);  // the next run needs the entry
   editor.commit(text);
 
   const cluster::Config& config = editor.config();

@@ -94,6 +94,11 @@ class Inquiry {
   KeysInUse outcome() const {
     KeysInUse use{.unreached = unreached()};
     if (!use.unreached.empty()) return use;
+    for (const auto& [index, device] : devices_) {
+      // The server that has the claims would keep the old keys.
+      if (obstacle_in(device.heads.header) == Status::kUnnamed)
+        return {.obstacle = fmt::format("Device {}: {}.", index, explain(Status::kUnnamed))};
+    }
     // In this order, each restart shuts nobody out.
     use.behind = devices_that([this](const DeviceKeys& device) { return !device.admits(new_root_); });
     if (use.behind.empty() && stage_ >= Stage::kSwitching) use.behind = users_of_old_keys();
