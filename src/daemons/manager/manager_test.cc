@@ -215,7 +215,7 @@ TEST_F(ManagerTest, AnAddedDeviceGetsItsAllotmentOnlyOnceTheOthersHaveGivenItUp)
   pool.down[0] = true;
   grow(*manager);
   pool.pass(5s);
-  EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1), allotment_on(2)), std::tuple(45, 30, 0));
+  EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1), allotment_on(2)), std::tuple(45, 45, 0));
   pool.down[0] = false;
   pool.pass(5s);
   EXPECT_EQ(std::tuple(allotment_on(0), allotment_on(1), allotment_on(2)), std::tuple(30, 30, 30));
