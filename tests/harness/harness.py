@@ -5,7 +5,6 @@ $TENURE_BUILD names the build to test; the default is build/.
 
 import contextlib
 import json
-import math
 import os
 import re
 import shutil
@@ -34,7 +33,6 @@ os.environ["TENURE_OVERCOMMIT"] = "1"  # many tests claim more than a machine ha
 
 TROUBLE = re.compile(r"Sanitizer|runtime error:|terminate called|ended with status 13[2459]")
 CRASHES = {-signal.SIGILL, -signal.SIGABRT, -signal.SIGBUS, -signal.SIGSEGV}
-WORDS_OF_A_CHANGE = {"ban": 2, "unban": 2, "fence": 2, "silence": 2, "quota": 3}  # with fewer, it only reads
 
 
 def native_env():
@@ -114,11 +112,6 @@ def is_running(pid):
 
 
 def command(directory, *arguments, **options):
-    """A change that must succeed gets time for slow disks, since it waits for several syncs in turn."""
-    words = [word for word in arguments if word != "--json"]
-    is_change = len(words) >= WORDS_OF_A_CHANGE.get(words[0], math.inf)
-    if is_change and options.get("check", True) and not any("--timeout" in str(word) for word in words):
-        arguments += ("--timeout", "60s")
     return run(TENURE, *arguments, "--dir", directory, **options)
 
 
