@@ -40,9 +40,10 @@ void Admin::run(const std::function<Task<>(Command&)>& body) {
   command.task = run_then(world_.scheduler, body(command), exit).in_background();
 }
 
-// A command orders again for each device that it finds the first order to have missed.
+// A ban or a revocation ends whichever incarnations slip in while it spreads. A fence ends one.
 void Admin::allow_fence(Head head, FenceCause cause) {
   world_.disturb(world_.now());
+  if (cause == FenceCause::kOperator) return world_.alibis.ordered(head, cause, Time(), 1);
   world_.alibis.ordered(head, cause, world_.now() + control::Operator::kTimeout, world_.servers.size());
 }
 

@@ -1,6 +1,8 @@
 // Servers at an address that a device has left, and those that follow them.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "daemons/manager/testing_quorum.h"
 
 namespace tenure::manager {
@@ -91,6 +93,58 @@ TEST_F(FormerMemory, ThatWasForcedOutIsStoppedByAMoveThatNamesIt) {
   for (QuorumDisk& disk : disks) disk.servers.clear();
   ASSERT_TRUE(move(std::nullopt).complete() && move("0").complete());
   EXPECT_EQ(obstacle_in(rig.header()), Status::kUnnamed);
+}
+
+// The device moves to and fro. Both servers reboot, and managers return with either address and a wrong
+// count.
+TEST_F(FormerMemory, AndOldFilesUndoNothingUnderRandomFaults) {
+  std::array<control::Site, 2> sites{pool.sites[0]};
+  start_spare("1");
+  sites[1] = pool.sites[0];
+  size_t present = 1;
+  std::optional<bool> is_banned = false;
+  std::mt19937 chance(1);  // NOLINT(cert-msc51-cpp)
+  const auto serves = [this](size_t server) {
+    return obstacle_in(pool.rigs[server].header()) == Status::kOk;
+  };
+  const auto give_file = [&](unsigned index, size_t server, unsigned count) {
+    pool.sites = {sites[server]};
+    listed = count;
+    managers[index] ? follow_file(index) : start(index);
+    pool.sites = {sites[present]};
+  };
+  const auto disturb = [&] {
+    const unsigned index = chance() % 3;
+    const size_t server = chance() % 2;
+    const unsigned kind = chance() % 10;
+    if (kind == 0) return wipe(server);
+    if (kind == 1) return restart(pool.rigs[server]);
+    if (kind == 2) return managers[index].reset();
+    if (kind == 3) return give_file(index, server, std::array{1, 3, 3, 4}[chance() % 4]);
+    if (kind <= 6) return give_file(index, present, 3);
+    const bool bans = server == 0;
+    is_banned = (bans ? ban() : unban()).complete() ? std::optional(bans) : std::nullopt;
+  };
+  unsigned judged = 0;
+  for (int turn = 0; turn < 100; ++turn, present = 1 - present) {
+    SCOPED_TRACE(turn);
+    managers[turn % 3].reset();
+    for (const int other : {1, 2}) give_file((turn + other) % 3, present, 3);
+    ASSERT_TRUE(move(sites[1 - present].endpoint.address).complete());
+    for (int fault = 0; fault < 12; ++fault) {
+      disturb();
+      pool.pass(static_cast<int>(chance() % 1500) * 1ms);
+      ASSERT_FALSE(serves(1 - present));
+      if (!serves(present) || !is_banned) continue;
+      const Address record = rig.layout.policy.at(raw(kHead));
+      ASSERT_EQ(pool.rigs[present].manager.read<PolicyRecord>(record).banned.value() != 0, is_banned);
+      ++judged;
+    }
+    for (const unsigned index : {0, 1, 2}) give_file(index, present, 3);
+    pool.pass(2s);
+    ASSERT_TRUE(serves(present));
+  }
+  EXPECT_GT(judged, 300);
 }
 
 }  // namespace
