@@ -1,7 +1,13 @@
 """The live page shows no old or partial rate as current."""
 
-from test_page import browser  # noqa: F401
+import pytest
+from test_page import browser, shows, text  # noqa: F401
 from test_page_staleness import REDRAW, view  # noqa: F401
+from test_traffic import count
+
+import tenure
+from monitoring import address, get, wait_ready
+from sharing import start_members
 
 # Each step is a time, and the meters that answer then.
 REPLAY = """
@@ -49,3 +55,36 @@ def test_a_long_notice_fits_a_phone(view):  # noqa: F811
     page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
     look = "byId('notice').textContent = 'n'.repeat(63); return byId('notice').getBoundingClientRect().right"
     assert page.execute_script(look) <= screen["width"]
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a worker's counts leave with it, unless it was asked", raises=AssertionError)
+def test_a_short_lived_workers_lookups_are_counted(one_cluster, open_cache):
+    agent = wait_ready(address(one_cluster, "host"))
+    with open_cache(one_cluster) as cache:
+        cache.get("absent")
+    assert count(agent, "cache_lookups") == 1
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="the agent counts by name alone", raises=AssertionError)
+def test_a_private_and_a_shared_namespace_of_one_name_are_counted_apart(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    for shared in False, True:
+        open_cache(cluster, namespace="chat", shared=shared).get("absent")
+    lines = get(wait_ready(address(cluster, "host")), "/metrics")[1].splitlines()
+    assert sum("chat" in line and 'result="miss"' in line for line in lines) == 2
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="only the manager's memory has them", raises=AssertionError)
+def test_a_removed_devices_rejections_outlast_the_manager(configure, browser):  # noqa: F811
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "10m")
+    with pytest.raises(tenure.NotOwner):
+        cluster.connect(0).load(1500 * tenure.BLOCK_SIZE, 1)
+    cluster.tenure("device", "remove", 1)
+    cluster.managers[0].restart()
+    browser.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
+    shows(browser, "#daemons", "removed")
+    assert "Rejected accesses0" not in text(browser, "#totals")

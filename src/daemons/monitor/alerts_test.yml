@@ -70,3 +70,12 @@ tests:
           - {labels: '{alertname="TenureCacheHitRateFell", cache_namespace="falls"}', value: 1}
           - {labels: '{alertname="TenureCacheSetsFail", cache_namespace="falls"}', value: 1}
           - {labels: '{alertname="TenureDeviceBusy", device="0"}', value: 1}
+
+  - name: a device with no memory for any block
+    interval: 1m
+    input_series:
+      - {series: 'tenure_device_size_blocks{device="0"}', values: 0x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TenureBackingMemoryShort", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
