@@ -25,7 +25,7 @@ Only the chosen ones were built. The others failed on paper.
 | What of a full pool? | Let heirs evict at full speed | They lose 64 MiB a batch, while the holder's blocks come free |
 | | **Evict or drop a 64th, doubling at each standstill, and offer block by block** | 2,016 of 2,048 values stayed, where none had |
 
-`Will` has these rules and no I/O, so a seeded test drives it against real stores.
+`Will` has these rules and no I/O, so a seeded test drives it against real stores. `test_drain_ledger.py` does the like on real processes.
 
 ## What failed
 

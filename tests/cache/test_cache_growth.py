@@ -1,6 +1,7 @@
 """A cache gets the room that is there for it, where it wants it."""
 
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +10,25 @@ from harness import BLOCK, wait_until
 from sharing import start_members
 
 PAGE = bytes(BLOCK)
+
+
+def held(cluster):
+    return [device["total"] - device["free"] for device in cluster.status()["devices"]]
+
+
+def test_a_short_stall_divides_no_group(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cache = open_cache(cluster)
+    assert all(cache.set_many({"first": PAGE}, group="prompt"))
+    wait_until(lambda: sum(held(cluster)) == 1)
+    home = cluster.devices[held(cluster).index(1)]
+    for turn in range(3):
+        home.pause()
+        (back := threading.Timer(0.06, home.resume)).start()
+        assert all(cache.set_many({str(turn): PAGE}, group="prompt"))
+        back.join()
+    wait_until(lambda: sum(held(cluster)) == 4)
+    assert 0 in held(cluster)
 
 
 def test_a_full_cache_evicts_nothing_once_its_keeper_has_a_new_device(configure, open_cache):

@@ -9,7 +9,7 @@ import tenure
 from faults import paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import keeper_paused
-from sharing import WAITS_FOR_HOLDERS, spawn_member, start_members, start_sharing
+from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
 from values import KIB, MIB, spawn_user, value_of
 from wiretap import Wiretap
 
@@ -168,3 +168,14 @@ def test_a_set_that_fails_in_a_drain_leaves_the_value_that_it_repeats(configure,
         assert not any(leaver.set_many(values | {"small-1": bytes(SIZE)}))
     cluster.tenure("host", "drain", 0)
     assert not missing(heir, values | {"small-1": None})
+
+
+def test_a_get_that_is_under_way_outlasts_its_holders_drain(configure, member, tmp_path):
+    cluster = start_members(configure, hosts=2)
+    values, heir = fill(member(cluster, 0), "key", 1, 32 * MIB), member(cluster, 1)
+    get = HeldGet(spawn_member(cluster, 1, WAITS_FOR_HOLDERS), tmp_path / "buffer", "key-0", 32 * MIB)
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: heir.stats().values == 1)
+    assert cluster.tenure("host", "drain", 0, "--wait", "1s", check=False).returncode == 1
+    assert get.finish() == 32 * MIB and get.arrived() == values["key-0"]
+    cluster.tenure("host", "drain", 0)

@@ -8,6 +8,8 @@ namespace tenure::cache {
 namespace {
 
 constexpr Duration kReadingLasts = 3s;
+constexpr Duration kGetsEndWithin =
+    10s;                            // of values that have been passed on, unless their askers are paused
 constexpr int kReportRepeats = 40;  // since a store is lost with its link
 
 }  // namespace
@@ -56,6 +58,7 @@ bool Departure::step() {
     if (!bequest_->outcome) return false;
     tally = *bequest_->outcome;
   }
+  if (store_.has_late_readers(kGetsEndWithin)) return false;
   // The managers' figures outlast a drain that is called off.
   const auto devices =
       library::GrantReader::survey(worker_, std::max(*since_, Instant::clock::now() - kReadingLasts));

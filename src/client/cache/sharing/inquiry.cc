@@ -28,9 +28,13 @@ class Inquiry {
       const DeviceSet prompt = lines_.prompt();
       for (Lead& lead : leads) lead.asked = 0;
       follow(leads);
+      for (Lead& lead : leads) lead.known = lead.holders.size();
       if (!known_holder) ask_around(leads);
       follow(leads);
       asks_again = lines_.has_lost_any(prompt);  // and perhaps an ask with it
+      // An heir that is drained too may have passed it on since it answered.
+      asks_again |= std::ranges::any_of(
+          leads, [](const Lead& lead) { return lead.has_left && lead.holders.size() > lead.known; });
     }
     return std::move(found_at_);
   }
@@ -41,6 +45,7 @@ class Inquiry {
     size_t key = 0;
     Holders holders;
     size_t asked = 0;       // of those
+    size_t known = 0;       // before all members were last asked
     bool has_left = false;  // a host that its hint names, so an heir may just have taken it
   };
   using Groups = std::map<Head, std::vector<Sought*>>;

@@ -22,6 +22,12 @@ std::vector<std::string_view> keys_of(std::span<Item> items) {
   return keys;
 }
 
+// So a value may have left between a call's looks.
+bool passes_values_on(HostAccess& host) {
+  const HostAccess::IndexAndWorker view = host.view();
+  return view.index && view.index->header().bequeaths != 0 && !host.interrupted()();
+}
+
 void take_back(std::span<CacheGet> items) {
   for (CacheGet& item : items) {
     if (std::exchange(item.loaded, false)) blank(item.parts, item.size.value_or(0));
@@ -176,6 +182,20 @@ void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGr
 }
 
 void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
+  uint64_t fetched = get_once(host, items);
+  const auto has_missed = [](const CacheGet& item) { return !item.size; };
+  if (std::ranges::any_of(items, has_missed) && passes_values_on(host)) {
+    std::vector<CacheGet> again;
+    std::ranges::copy_if(items, std::back_inserter(again), has_missed);
+    fetched += get_once(host, again);
+    for (auto next = again.begin(); CacheGet & item : items) {
+      if (has_missed(item)) item = *next++;
+    }
+  }
+  host.count_gets(options_, host.view().index.get(), items, fetched);
+}
+
+uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
   for (CacheGet& item : items) item.loaded = false;
   const auto load = [&](Batch& batch, std::span<const OwnValue> values) {
     std::vector<CacheGet*> own;
@@ -198,10 +218,20 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
     load(batch, batch.arrivals(found));
   };
   take_back(items.subspan(in_batches(host, keys_of(items), Aim::kFind, load_others, load_own)));
-  host.count_gets(options_, host.view().index.get(), items, fetched);
+  return fetched;
 }
 
 std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {
+  std::vector<std::optional<uint64_t>> sizes = find_once(host, keys, use);
+  if (std::ranges::count(sizes, std::optional<uint64_t>()) == 0 || !passes_values_on(host)) return sizes;
+  for (size_t at = 0; const std::optional<uint64_t> size : find_once(host, keys, use)) {
+    if (size) sizes[at] = size;
+    ++at;
+  }
+  return sizes;
+}
+
+std::vector<std::optional<uint64_t>> SharedSpace::find_once(HostAccess& host, Keys keys, bool use) {
   std::vector<std::optional<uint64_t>> sizes(keys.size());
   const auto loadable = [&](Batch& batch, std::vector<OwnValue> values) {
     return loadable_among(host, batch.view, batch.lines.patience(), batch.names, keys, std::move(values));

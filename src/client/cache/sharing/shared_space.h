@@ -33,6 +33,10 @@ class SharedSpace {
   // Returns how many keys were finished.
   size_t in_batches(HostAccess& host, Keys keys, Aim aim, const Step& finish, const Step& meanwhile = {});
 
+  // Returns how many came from other hosts.
+  uint64_t get_once(HostAccess& host, std::span<CacheGet> items);
+  std::vector<std::optional<uint64_t>> find_once(HostAccess& host, Keys keys, bool use);
+
   const CacheOptions& options_;
   const NamespaceId id_;
   std::atomic<ClearEpoch> last_epoch_{};

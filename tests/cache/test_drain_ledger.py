@@ -1,0 +1,130 @@
+"""Overlapping drains beside sets and gets. Each confirmed value that is gone needs a documented cause."""
+
+import itertools
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import pytest
+
+from harness import BLOCK
+from sharing import WAITS_FOR_HOLDERS, start_members
+from values import KIB, value_of
+
+HOSTS = 4
+UNIT = 128 * KIB  # so that no gap is too short to use
+LARGEST = 5 * UNIT
+CLEARLY_OLDER = 0.5  # seconds, which is more than a letter takes
+
+
+@dataclass
+class Confirmed:
+    head: int
+    size: int
+    began: float
+    ended: float
+
+
+class Ledger:
+    def __init__(self, caches):
+        self.caches, self.values, self.numbers = caches, {}, itertools.count()
+
+    def set(self, head, rng):
+        key, size, began = (
+            f"key-{next(self.numbers)}",
+            rng.randrange(UNIT, LARGEST + 1, UNIT),
+            time.monotonic(),
+        )
+        stored = self.caches[head].set(key, value_of(key, size))
+        if stored:
+            self.values[key] = Confirmed(head, size, began, time.monotonic())
+        return stored
+
+    def bytes_of(self, head):
+        return sum(value.size for value in self.values.values() if value.head == head)
+
+    def hits(self, head, key):
+        got = self.caches[head].get(key)
+        assert got is None or got == value_of(key, self.values[key].size)
+        return got is not None
+
+
+def drain_under_load(cluster, ledger, rng, leavers, readers):
+    """Returns what each host's drain said, and the keys that missed meanwhile."""
+    ended = threading.Event()
+
+    def drain(delay, *what):
+        time.sleep(delay)
+        return cluster.json(*what, "--wait", "100s").get("cache") or {}
+
+    def write(head, rng):
+        for _ in range(20):
+            ledger.set(head, rng)
+            ended.wait(rng.random() / 10)
+
+    def read(head, rng):
+        keys = iter(lambda: None if ended.wait(0.002) else rng.choice([*ledger.values]), None)
+        return [key for key in keys if not ledger.hits(head, key)]
+
+    with ThreadPoolExecutor(3 * HOSTS) as pool:
+        writes = [pool.submit(write, head, random.Random(rng.random())) for head in leavers]
+        reads = [pool.submit(read, head, random.Random(rng.random())) for head in readers]
+        try:
+            device = pool.submit(drain, rng.random() / 2, "device", "drain", rng.randrange(2))
+            hosts = {head: pool.submit(drain, rng.random() / 2, "host", "drain", head) for head in leavers}
+            assert not any(device.result().values())
+            said = {head: future.result() for head, future in hosts.items()}
+        finally:
+            ended.set()
+        for future in writes:
+            future.result()
+        return said, [key for future in reads for key in future.result()]
+
+
+@pytest.mark.parametrize(
+    "seed", [*range(4), *(pytest.param(seed, marks=pytest.mark.long) for seed in range(4, 60))]
+)
+def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache, seed):
+    rng = random.Random(seed)
+    cluster = start_members(configure, hosts=HOSTS, devices=2, size="1GiB")
+    leavers = rng.sample(range(HOSTS), 2)
+    stayers = [head for head in range(HOSTS) if head not in leavers]
+    capacities = {head: rng.randint(2, 12) * BLOCK for head in stayers}
+    one_has_room = seed % 2 == 0
+    if one_has_room:
+        capacities[stayers[0]] = 128 * BLOCK
+    caches = [
+        open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=capacities.get(head))
+        for head in range(HOSTS)
+    ]
+    ledger = Ledger(caches)
+    for _ in range(3):
+        for head in [*range(HOSTS), *rng.choices(range(HOSTS), [rng.random() for _ in caches], k=60)]:
+            if ledger.bytes_of(head) + LARGEST <= capacities.get(head, 32 * BLOCK):
+                assert ledger.set(head, rng)
+        time.sleep(CLEARLY_OLDER)
+
+    # A get is a use, so it would blur the ages.
+    said, missed = drain_under_load(cluster, ledger, rng, leavers, range(HOSTS) if one_has_room else [])
+
+    holders = dict(zip(ledger.values, caches[stayers[0]].where_many(ledger.values), strict=True))
+    gone = {key: value for key, value in ledger.values.items() if not ledger.hits(stayers[0], key)}
+    stats = [cache.stats() for cache in caches]
+    assert not missed and len(gone) <= sum(each.evictions for each in stats)
+    assert not gone or all(capacities[head] - stats[head].value_bytes < LARGEST for head in stayers)
+
+    def older_bytes(head, than):
+        kept = (value for key, value in ledger.values.items() if key not in gone and holders[key] == head)
+        return sum(value.size for value in kept if value.ended + CLEARLY_OLDER < than.began)
+
+    for key, value in gone.items():
+        # An older one may have fitted a gap.
+        heads = stayers if value.head in leavers else [value.head]
+        assert any(older_bytes(head, value) < 2 * LARGEST for head in heads), key
+    for head, counts in said.items():
+        assert counts["dropped_out_of_reach"] == 0 and counts["dropped_without_room"] == stats[head].evictions
+        own = sum(value.head == head for value in ledger.values.values())
+        assert counts["passed_on"] + counts["dropped_without_room"] >= own
+    cluster.audit()
