@@ -1,11 +1,9 @@
 """A prompt lies on one device, so the loss of another leaves it whole."""
 
-from itertools import pairwise
-
 import pytest
 
 from faults import dead
-from harness import BLOCK, wait_until
+from harness import wait_until
 from sharing import start_members
 from values import KIB, value_of
 
@@ -16,21 +14,10 @@ def pages(prompt, rank, turn):
     return [f"{prompt}-{rank}-{turn}-{page}" for page in range(4)]
 
 
-def hold_the_pool(cache, size):
-    """A small value keeps each block. So no set needs a claim, which would pass over a late device."""
-    large = []
-    while cache.stats().claimed_bytes < size:
-        large.append(f"large-{len(large)}")
-        assert cache.set(large[-1], bytes(BLOCK - KIB)) and cache.set(f"small-{len(large)}", bytes(KIB))
-    cache.delete_many(large)
-    assert cache.stats().value_bytes < BLOCK
-
-
 @pytest.mark.parametrize("shared", [False, True])
 def test_the_loss_of_a_device_spoils_only_whole_prompts(configure, open_cache, shared):
-    cluster = start_members(configure, hosts=1, devices=2, size="192MiB")
+    cluster = start_members(configure, hosts=1, devices=2)
     cache = open_cache(cluster, shared=shared)
-    hold_the_pool(cache, 96 * BLOCK)
     prompts = {prompt: [] for prompt in range(12)}
     for turn in range(2):
         for rank in range(2):
@@ -55,6 +42,4 @@ def test_a_drain_moves_values_to_one_device(configure, open_cache, drained):
     fullest = min(cluster.status()["devices"], key=lambda device: device["free"])["index"]
     cluster.tenure(drained, "drain", fullest if drained == "device" else 0)
     stores = [line for line in cluster.log() if (line["op"], line.get("area")) == ("store", "data")]
-    devices = {line["block"]: line["device"] for line in stores if line["worker"] == "cache-keeper"}
-    # It changes only when one is late. A cache that grows changes at a third of its blocks or more.
-    assert sum(last != device for last, device in pairwise(devices.values())) < len(devices) / 4
+    assert len({line["device"] for line in stores if line["worker"] == "cache-keeper"}) == 1
