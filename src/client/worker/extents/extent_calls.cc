@@ -180,7 +180,7 @@ bool ExtentCalls::keep(const Handle& handle) {
 }
 
 void ExtentCalls::put_back(const Handle& handle) {
-  if (!handle->extras || !handle->extras->origin || handle->extras->origin->joined) {
+  if (!may_be_put_back(*handle)) {
     throw std::invalid_argument("only a claim that was accepted can be put back");
   }
   if (ledger_.remove(*handle)) offer_again(handle);
