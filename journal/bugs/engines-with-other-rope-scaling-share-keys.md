@@ -3,6 +3,7 @@
 - **Found by** a model that read the plug-ins of 0.5.0. vLLM's issue 56311 shows wrong output from the same gap in its file tier.
 - **Cause.** Neither stack passes the model's settings to its storage, and the manual asked `namespace` to name only the weights.
 - **Fix.** SGLang's backend reads the server's arguments from the process's context. vLLM's tier finds `vllm_config` among its callers' variables, since the connector that makes it has that, and its own config has only the model's name and type. Both were checked by reading, and tested with stand-ins.
-- **Cost.** Pages that those two plug-ins stored under 0.5.0 miss.
+- **Attempts.** The first fix put these settings in every key. A model that tested it found that an upgrade then lost all of both plug-ins' pages. Now only those that differ from their defaults count.
+- **Cost.** A server with such settings misses what it stored under 0.5.0, and one without them can still hit that. So such a namespace must be cleared once.
 - **Still open.** LMCache's connector runs in another process than the engine, and sees only keys, so it can tell neither scaling nor adapters apart. LMCache's own memory has the same gap. The manual says what `namespace` and `cache_salt` must cover.
 - **Test.** `test_vllm_shares_no_chunk_between_servers_that_compute_other_kv`, and its like for SGLang.

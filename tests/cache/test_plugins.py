@@ -620,6 +620,35 @@ def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storag
     assert not server(quantization="fp8").exists("a")
 
 
+def test_servers_with_default_settings_hit_what_version_0_5_0_stored(
+    one_cluster, make_storage, make_tier, monkeypatch
+):
+    def connector(vllm_config):
+        return make_tier(np.ones((2, 100), np.int8))
+
+    def tier(**overrides):
+        text = SimpleNamespace(
+            rope_parameters={"rope_theta": 1e6}, dtype="bfloat16", quantization_config={"bits": 4}
+        )
+        model = {"dtype": "bfloat16", "quantization": "awq", "max_model_len": 4096, "hf_overrides": overrides}
+        return connector(
+            SimpleNamespace(model_config=SimpleNamespace(hf_config=text, hf_text_config=text, **model))
+        )
+
+    arguments = SimpleNamespace(json_model_override_args="{}", dtype="auto", revision=None)
+    context = SimpleNamespace(get_server_args=lambda: arguments)
+    monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", context)
+    prefixes = [
+        "289ac5860862a164a328caf8651453ac1f35241ee9bcf684f98b8d3da70243a1"
+        + "d8a277200643ae9abc490d3e36132038f22b7c8a07650ffb093e052693c64d88",
+        "63d6d5c8eafa727111c81a5505a511049de868fbb1e5a3893d7a36b700bd4802",
+    ]
+    with Cache(one_cluster.dir, 0, namespace="rev-1", timeout=20) as cache:
+        assert all(cache.set_many((prefix + "a", bytes(100)) for prefix in prefixes))
+    assert make_storage().exists("a") and tier().lookup(b"a") == "hit"
+    assert tier(rope_parameters={"factor": 2}).lookup(b"a") == "miss"
+
+
 def test_vllm_refuses_a_byte_order_that_it_cannot_tell_until_it_is_told(make_tier):
     make = lambda **config: make_tier(np.ones((2, 100), np.int8), told={"kv_cache_layout": None}, **config)  # noqa: E731
     with pytest.raises(ValueError, match="kv_cache_layout"):

@@ -16,7 +16,16 @@ from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 from tenure import Unavailable
 from tenure._types import Buffer
 from tenure.cache import _options
-from tenure.plugins import cache_options, check_names, describe, digest, log, version_of, weights_namespace
+from tenure.plugins import (
+    cache_options,
+    check_names,
+    describe,
+    digest,
+    log,
+    unusual,
+    version_of,
+    weights_namespace,
+)
 from tenure.plugins.prompts import REMEMBERED, PromptCache
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
@@ -28,7 +37,11 @@ _CLEAR_WITHIN = 10.0  # seconds, which outlast a device's restart
 _PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
-_SERVER_FIELDS = ("revision", "json_model_override_args", "dtype", "quantization", "quantization_param_path")
+_SERVER_DEFAULTS = {
+    "json_model_override_args": "{}",
+    "dtype": "auto",
+    **dict.fromkeys(["revision", "quantization", "quantization_param_path"], ""),
+}
 _POOL_FIELDS = (
     *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
     *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
@@ -68,8 +81,8 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
         model = (namespace, storage_config.model_name, describe(storage_config, *_CONFIG_FIELDS))
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
-        server = describe(_server_args(), *_SERVER_FIELDS)
-        self._layout = digest(*model, server, direct, rank, tokens_alone, version_of("sglang"))
+        server = unusual(_server_args(), **_SERVER_DEFAULTS)
+        self._layout = digest(*model, *server, direct, rank, tokens_alone, version_of("sglang"))
         self._cache = PromptCache(lambda key: key[_PREFIX:], namespace=namespace, **cache_options(extra))
         # An SGLang that lacks that interface passes tensors, whatever the option says.
         self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")

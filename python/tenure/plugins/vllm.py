@@ -27,6 +27,7 @@ from tenure.plugins import (
     digest,
     log,
     thread_count,
+    unusual,
     version_of,
     weights_namespace,
 )
@@ -83,7 +84,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._chunk_bytes = primary_kv_view.nbytes // len(primary_kv_view)
         self._memory = primary_kv_view.cast("B")
         weights = weights_namespace(namespace, "the tier's config")
-        self._format = digest(weights, self._chunk_bytes, _model(), _layout(offloading_spec, order)).encode()
+        self._format = digest(weights, self._chunk_bytes, *_model(), _layout(offloading_spec, order)).encode()
         self._cache = PromptCache(namespace=weights, **cache_options(options))
         shared = _options.flag("shared", cache_options(options).get("shared", False))
         self._lookups = (SharedLookups if shared else Lookups)(self._cache)
@@ -236,20 +237,22 @@ def _check_jobs() -> None:
             )
 
 
-def _model() -> list[object]:
+def _model() -> list[str]:
     """What makes one checkpoint compute other KV. A tier is not told that, but its makers are."""
     frame = inspect.currentframe()
     while frame and "vllm_config" not in frame.f_locals:
         frame = frame.f_back
     model = getattr(frame and frame.f_locals["vllm_config"], "model_config", None)
-    positions = describe(getattr(model, "hf_text_config", None), *_POSITION_FIELDS)
-    overrides = getattr(model, "hf_overrides", None)
-    return [
-        describe(model, "revision", "dtype", "quantization"),
-        positions,
-        describe(model, "max_model_len") if "longrope" in str(positions) else None,  # it chooses the factors
-        None if callable(overrides) else str(overrides),
-    ]
+    whole, text = (getattr(model, name, None) for name in ("hf_config", "hf_text_config"))
+    its_type = getattr(text, "dtype", None) or getattr(text, "torch_dtype", None)
+    settings = unusual(model, revision=None, rope_scaling={}, rope_theta=None, dtype=its_type)
+    if not getattr(whole, "quantization_config", None):
+        settings += unusual(model, quantization=None)
+    positions = describe(text, *_POSITION_FIELDS)
+    if "longrope" in str(positions):  # whose factors go by the length
+        settings += unusual(model, max_model_len=getattr(text, "max_position_embeddings", None))
+    is_opaque = callable(getattr(model, "hf_overrides", None))
+    return settings + (positions if is_opaque else unusual(model, hf_overrides={}))
 
 
 def _layout(spec: Any, stated_order: str | None) -> list[object]:
