@@ -369,7 +369,7 @@ def test_a_slow_cache_that_comes_late_gets_its_share(configure):
         late.store(4096)
         return len(late) > 150
 
-    wait_until(has_its_share, timeout=180)
+    wait_until(has_its_share, timeout=40)
 
 
 def test_a_run_is_cleared_in_the_part_of_a_segment_that_ends_the_capacity(configure):

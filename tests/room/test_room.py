@@ -93,16 +93,10 @@ def test_a_waiting_claim_moves_on_from_a_device_whose_holder_ignores_requests(co
     workers = [cluster.connect(head) for head in range(2)]
     # Each leaves 148 blocks of its device free. Whichever is asked first ignores its requests.
     holders = {worker.release_requests(): worker.claim(1900, wait=True) for worker in workers}
-    ignored, stirred = None, time.monotonic()
+    ignored = None
     with concurrent.futures.ThreadPoolExecutor() as threads:
         waiter = threads.submit(cluster.connect(2).claim, 200, wait=True, timeout=30)
         while not waiter.done():
-            # A holder that was slow to pay is firm until it releases. These few make no room by themselves.
-            if time.monotonic() > stirred + 3:
-                stirred = time.monotonic()
-                for claim in holders.values():
-                    if claim is not ignored:
-                        claim.release_blocks(claim.held_blocks[-1:])
             for requests, claim in holders.items():
                 if (request := requests.get(0.01)) and request.blocks:
                     assert request.claims == [claim.id]
