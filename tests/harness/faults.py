@@ -98,33 +98,6 @@ def when_granted(claim, *arguments, **options):
     return wait_until(attempt, what=f"{arguments[0]} blocks are granted")
 
 
-class Unrefused:
-    """Makes claims that fit, on several devices. One may be refused if a device stands still, or if its
-    quota has not moved in 0.8 s. Such a refusal is counted, and any other fails the test."""
-
-    def __init__(self, cluster, head=0, reserved=False):
-        self.worker, fabric = cluster.connect(head), tenure.Fabric(cluster.dir)
-        self.witnesses = []  # a claim on each device, which tells whether that is late even once released
-        total = self.worker.pool_blocks
-        for first in range(0, total, total // len(cluster.devices)):
-            fabric.add(head, "witness", ranges=[range(first, first + 1)])
-            with self.worker.accept("witness") as witness:
-                self.witnesses.append(witness)
-        self.claim = self.worker.reserve().take if reserved else self.worker.claim
-        self.excused = 0
-
-    def __call__(self, blocks, **options):
-        began = time.monotonic()
-        try:
-            return self.claim(blocks, **options)
-        except tenure.Refused as refusal:
-            assert any(each.late for each in self.witnesses) or time.monotonic() - began > 0.5, refusal
-        self.excused += 1
-        claim = when_granted(self.claim, blocks, **options)
-        time.sleep(0.8)  # for so long after a refusal, small claims wait for no move
-        return claim
-
-
 class Cuts:
     """The switches of `tenure pool --cuts`, as src/core/net/cuts.h lays them out. Make it before start()."""
 

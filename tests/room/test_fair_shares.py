@@ -9,8 +9,8 @@ import time
 import pytest
 
 from evicting import Evicting
-from faults import Unrefused
 from harness import wait_until
+from unrefused import Stalls, Unrefused
 
 import tenure  # isort: skip
 
@@ -159,14 +159,14 @@ def test_a_cache_is_asked_for_what_a_lower_quota_leaves_no_room_for(configure):
 def test_a_claim_that_fits_the_quota_is_granted_though_it_fits_no_part(configure):
     cluster = configure(devices=2, managers=2).start()
     cluster.tenure("quota", 0, "1GiB")
-    unrefused = Unrefused(cluster)
-    held = [unrefused(300), unrefused(212, contiguous=True)]
-    with pytest.raises(tenure.Refused) as refusal:
-        unrefused.worker.claim(blocks=1)
-    assert refusal.value.reason == "quota"
-    assert all(claim.release() for claim in held)
-    assert unrefused(512).release()
-    assert unrefused.excused <= 1
+    with Stalls(cluster) as stalls:
+        unrefused = Unrefused(stalls)
+        held = [unrefused(300), unrefused(212, contiguous=True)]
+        with pytest.raises(tenure.Refused) as refusal:
+            unrefused.worker.claim(blocks=1)
+        assert refusal.value.reason == "quota"
+        assert all(claim.release() for claim in held)
+        assert unrefused(512).release()
 
 
 def test_the_default_quota_binds_every_host_that_has_none_of_its_own(configure):

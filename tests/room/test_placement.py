@@ -12,9 +12,10 @@ import pytest
 
 import tenure
 import tenure.aio
-from faults import Unrefused, claim_until_refused
+from faults import claim_until_refused
 from harness import BLOCK, wait_until
 from hints import GARBAGE, homes_offset
+from unrefused import Stalls, Unrefused
 
 SEGMENT = 512
 
@@ -146,10 +147,10 @@ def test_a_short_last_segment_is_used_and_never_passed(configure):
 
 
 def test_claims_spill_over_to_the_other_devices(configure):
-    cluster = configure(size="8GiB", devices=4).up()
-    claim = Unrefused(cluster)
-    _held = [claim(8) for _ in range(SEGMENT)]
-    assert claim.excused <= 2
+    cluster = configure(size="8GiB", devices=4).start()
+    with Stalls(cluster) as stalls:
+        claim = Unrefused(stalls)
+        _held = [claim(8) for _ in range(SEGMENT)]
     assert claim_until_refused(claim.worker, 8) == ([], "full")
 
 

@@ -9,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from evicting import Evicting
-from faults import Unrefused, paused
+from faults import paused
 from harness import BLOCK, wait_until
 from releases import V0_4, build
+from unrefused import Stalls, Unrefused
 
 import tenure  # isort: skip
 
@@ -102,21 +103,22 @@ def sizes_within_quota(held, count=0, seconds=0):
 
 @pytest.mark.release_only
 def test_no_take_within_the_quota_is_refused(under_quota):
-    take, held = Unrefused(under_quota, reserved=True), []
-    for blocks in sizes_within_quota(held, count=5000, seconds=10):
-        held.append(take(blocks))
-        assert take.excused < 10
+    with Stalls(under_quota) as stalls:
+        take, held = Unrefused(stalls, reserved=True), []
+        for blocks in sizes_within_quota(held, count=5000, seconds=10):
+            held.append(take(blocks))
 
 
 @pytest.mark.release_only
 def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
-    # Some 40 of the first 1,200 wait, and none after that.
-    claim, held, count, waited = Unrefused(under_quota), [], 20_000, 0
-    for blocks in sizes_within_quota(held, count):
-        began = time.monotonic()
-        held.append(claim(blocks))
-        waited += time.monotonic() - began > 0.04
-        assert waited < count / 100
+    with Stalls(under_quota) as stalls:
+        claim, held, calls = Unrefused(stalls), [], []
+        for blocks in sizes_within_quota(held, 5000):
+            began = time.monotonic()
+            held.append(claim(blocks))
+            calls.append((began, time.monotonic()))
+        slow = [(began, ended) for began, ended in calls if ended - began > 0.04]
+        assert sum(ended - began - stalls.between(began, ended) > 0.04 for began, ended in slow) < 50
 
 
 @pytest.mark.release_only
@@ -158,10 +160,9 @@ def test_workers_of_one_host_are_not_refused_its_quota_on_many_devices(configure
         held = []
         for blocks in sizes_within_quota(held, seconds=10):
             held.append(claim(blocks))
-        return claim.excused
 
-    with ThreadPoolExecutor() as threads:
-        assert sum(threads.map(keep_to_a_third, [Unrefused(cluster) for _ in range(3)])) < 10
+    with Stalls(cluster) as stalls, ThreadPoolExecutor() as threads:
+        list(threads.map(keep_to_a_third, [Unrefused(stalls) for _ in range(3)]))
 
 
 @pytest.mark.release_only
