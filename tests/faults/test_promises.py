@@ -50,7 +50,7 @@ def test_2_under_pressure_claims_are_refused_and_never_granted_twice(cluster):
         claims.extend(grab(workers[0]))
         return sum(len(claim.blocks) for claim in claims) >= POOL
 
-    wait_until(has_all)
+    wait_until(has_all, timeout=10)  # promise 9
 
     assert sorted(block for claim in claims for block in claim.blocks) == list(range(POOL))
     cluster.audit()

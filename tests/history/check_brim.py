@@ -25,6 +25,7 @@ AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
 PLACE_STAYS = 2.0  # after the end of the contiguous claim that it is kept for
+PLACE_LAPSES = 0.8  # after a manager last renewed it
 GROUP = 32  # blocks; a place consists of whole groups
 
 # For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
@@ -166,6 +167,14 @@ def insistent_runs(case):
     return found
 
 
+def logged_places(case):
+    """For each device whose log was searched for them, when a manager kept one there."""
+    found = defaultdict(list)
+    for dump in (dump for dump in case.history.calls("places") if dump.ok):
+        found[dump.device] += [(at - AFTERMATH, at + PLACE_LAPSES) for at in dump.value]
+    return {device: Spans(pairs) for device, pairs in found.items()}
+
+
 def kept_for_a_run(case, call, free):
     """The most free blocks in one place, as docs/users/extents.md lets a manager keep it."""
     if covers(case.excuses.managers_surely_out(), call.earliest - PLACE_STAYS, call.latest):
@@ -175,7 +184,10 @@ def kept_for_a_run(case, call, free):
     size = max((run.count for run in runs if call.earliest < ends[run]), default=0)
     length = math.ceil(size / GROUP)
     counts = [0]
-    for blocks, edge in zip(free, case.history.edges, strict=False):
+    logged = case.derive(logged_places)
+    for device, (blocks, edge) in enumerate(zip(free, case.history.edges, strict=False)):
+        if device in logged and not logged[device].touches(call.earliest - STANDS, call.latest):
+            continue
         groups = sorted((block - edge) // GROUP for block in blocks)
         counts += (bisect.bisect_left(groups, first + length) - at for at, first in enumerate(groups))
     return max(counts)

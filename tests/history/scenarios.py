@@ -2,21 +2,25 @@
 
 import contextlib
 import itertools
+import json
 import re
 import shutil
+import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from types import MappingProxyType
 
+import inspector
 import nemesis
 from check_membership import JOINS_WITHIN
 from nemesis import PAST_SILENCE, Turn, outlive_wipe
 from stage import Stage, replace_text
 from tape import now
 
-from harness import BLOCK, CRASHES, wait_until
+from harness import BLOCK, CRASHES, TENURE, native_env, wait_until
 
+KEEPS_A_PLACE = b'"cas","result":"ok","area":"header","offset":1016,'  # see docs/formats/memory.md
 ADDED_SIZE = "128MiB"
 MOST_HOSTS = 4
 CHANGES = []
@@ -80,6 +84,22 @@ class BrimStage(Stage):
     def populate(self, head):
         for _ in range(self.workers - len(self.living(head, "worker"))):
             self.spawn("worker", head)
+
+    def save_log(self, device, audit=True):
+        def places():
+            argv = [TENURE, "log", "--json", "--device", str(device), "--dir", self.cluster.dir]
+            with subprocess.Popen(argv, stdout=subprocess.PIPE, env=native_env()) as log:
+                found = [
+                    inspector.seconds(json.loads(line)["time"])
+                    for line in log.stdout
+                    if KEEPS_A_PLACE in line
+                ]
+            assert log.returncode == 0
+            return found
+
+        super().save_log(device, audit)
+        if self.more_options.get("brim"):
+            self.tape.call("places", places, device=device)
 
 
 class TenantStage(BrimStage):

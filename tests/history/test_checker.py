@@ -1953,6 +1953,13 @@ def place_is_kept_for_too_long(s, bad):
     refused_after_a_run_waited(s, 2.1 if bad else 1.9, 9)
 
 
+@story("last-blocks-granted")
+def no_manager_kept_a_place(s, bad):
+    refused_after_a_run_waited(s, 0.5, 9)
+    for device in (0, 1):
+        s.machine.call("places", device=device, value=[] if bad else [s.now - 0.5])
+
+
 @pytest.mark.parametrize("bad", [False, True])
 def test_only_one_place_may_be_kept(monkeypatch, bad):
     monkeypatch.setattr("check_brim.GROUP", 4)  # a story's devices are smaller than a real group
