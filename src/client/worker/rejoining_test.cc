@@ -81,7 +81,14 @@ TEST_F(OneDeviceBehind, SoDoesAnAcceptThatLooksOnce) {
 
 TEST_F(OneDeviceBehind, SuchAnAcceptPassesOverASilentOneInTime) {
   give_from(0);
+  pool.run(core.router().tenancy(1)->session.reachable());
+  // Its link still takes bytes, as a socket's buffer does, so it does not seem down.
   pool.down[1] = true;
+  pool.per_byte = 100ms;
+  const Task<bool> sending = core.router().tenancy(1)->session.reachable();
+  pool.per_byte = {};
+  core.extents().accept("other", kBlocks, 0s, note());
+  pool.pass(300ms);
   core.extents().accept("tag", kBlocks, 0s, note());
   pool.pass(100ms);
   EXPECT_EQ(answer, "granted");
