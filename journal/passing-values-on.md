@@ -23,13 +23,14 @@ Only the chosen ones were built. The others failed on paper.
 | How old is a value? | Its idle time before the offer's arrival | A slow letter's values seem newer, and evict those of the last batch |
 | | **All offers are dated from the quickest** | The offer carries the time since the first |
 | What of a full pool? | Let heirs evict at full speed | They lose 64 MiB a batch, while the holder's blocks come free |
-| | **Evict or drop a 64th, doubling at each standstill, and offer block by block** | 2,016 of 2,048 values stayed, where none had |
+| | **Evict or drop a 256th, doubling at each standstill, and offer block by block** | Over 2,000 of 2,048 values stay |
 
 `Will` has these rules and no I/O, so a seeded test drives it against real stores. `test_drain_ledger.py` does the like on real processes.
 
 ## What failed
 
 - The seeded test found that a decline does not hold for good: a later eviction can free more than it needs. Declines are now forgotten after each round in which an heir evicted.
+- In a full pool, the first order of blocks [freed none](bugs/full-pool-drain-loses-hot-values.md) unless values were used in the order in which they lay.
 - The heir's get counts as a use on the holder. So ages are noted once, with the list.
 
 ## Limits

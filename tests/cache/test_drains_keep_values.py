@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 import tenure
-from faults import paused
+from faults import dead, paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import keeper_paused
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
@@ -179,3 +179,19 @@ def test_a_get_that_is_under_way_outlasts_its_holders_drain(configure, member, t
     assert cluster.tenure("host", "drain", 0, "--wait", "1s", check=False).returncode == 1
     assert get.finish() == 32 * MIB and get.arrived() == values["key-0"]
     cluster.tenure("host", "drain", 0)
+
+
+def test_a_drain_can_be_called_off_while_a_device_is_down(configure, member, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2)
+    private, heir = open_cache(cluster), member(cluster, 1)
+    cluster.tenure("device", "drain", 1)
+    fill(member(cluster, 0), "shared", 1)
+    fill(heir, "own", 1)
+    values = fill(private, "key", 4, BLOCK)
+    with keeper_paused(heir):
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: not private.set("probe", b""))
+        with dead(cluster.devices[1]):
+            cluster.tenure("quota", 0, "none", "--timeout", "3s", check=False)
+            wait_until(lambda: private.set("probe", b""))
+            assert not missing(private, values)

@@ -39,7 +39,7 @@ void Departure::begin_if_drained() {
 }
 
 bool Departure::recheck() {
-  if (since_ && library::GrantReader::survey(worker_, *since_).host_may_hold) end({}, unshared_);
+  if (since_ && library::GrantReader::survey(worker_, *since_).host_is_drained == false) end({}, unshared_);
   return is_under_way();
 }
 
@@ -62,7 +62,7 @@ bool Departure::step() {
   // The managers' figures outlast a drain that is called off.
   const auto devices =
       library::GrantReader::survey(worker_, std::max(*since_, Instant::clock::now() - kReadingLasts));
-  if (!devices.host_is_drained || devices.host_may_hold) return false;
+  if (!devices.host_is_drained.value_or(false)) return false;
   if (bequest_) {
     spdlog::info("other hosts took {} of {} shared values; {} found no room, and {} could not be moved",
                  tally.passed_on, tally.passed_on + tally.without_room + tally.out_of_reach,

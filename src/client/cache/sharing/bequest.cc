@@ -16,12 +16,9 @@ std::vector<Will::Value> list_values(const Index& index, bool shared) {
   index.for_each_entry([&](EntryId id, uint64_t word) {
     const IndexEntry& entry = index.entry(id);
     if (!state::is_visible(word) || is_shared(entry.space) != shared) return;
-    values.push_back({{id, word},
-                      {entry.hash[0], entry.hash[1]},
-                      entry.space,
-                      entry.size,
-                      index.last_use(id),
-                      entry.piece.load().block()});
+    Will::Value& value = values.emplace_back(
+        Will::Value{{id, word}, {entry.hash[0], entry.hash[1]}, entry.space, entry.size, index.last_use(id)});
+    index.for_each_piece(entry, [&value](ValuePiece piece) { value.pieces.push_back(piece); });
   });
   return values;
 }
@@ -100,11 +97,11 @@ void Bequest::end_round() {
   const bool more_heirs = !std::ranges::all_of(heirs_ | std::views::values, &Candidate::has_answered);
   const Will::Verdict verdict = will_.end_round(clock_, more_heirs);
   next_round_ = verdict.pause ? std::optional(clock_ + *verdict.pause) : std::nullopt;
-  std::vector<EntryRef> dropped;
-  if (verdict.makes_way) {
+  std::vector<EntryRef> dropped = verdict.dropped;
+  if (verdict.lacks_way) {
     // The private ones will be lost in any case.
     for (const Will::Value& value : list_values(index_, false)) dropped.push_back(value.ref);
-    if (dropped.empty()) dropped = will_.make_way();
+    if (dropped.empty()) will_.make_way();
   }
   const MutexLock lock(news_->mutex);
   news_->to_evict.insert(news_->to_evict.end(), dropped.begin(), dropped.end());

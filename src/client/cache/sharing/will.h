@@ -5,6 +5,8 @@
 // batch at a time, so the quick ones take more. Heirs may evict only once a round has found no free room.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -21,7 +23,7 @@ class Will {
     NamespaceId space{};
     uint64_t size = 0;
     Instant used;
-    BlockId block{};  // of its first piece
+    absl::InlinedVector<ValuePiece, 2> pieces;
   };
   enum class Condition : uint8_t { kReadable, kOutOfReach, kGone };
   using Examine = std::function<Condition(const Value&)>;
@@ -42,13 +44,14 @@ class Will {
 
   struct Verdict {
     std::optional<Duration> pause;  // before the next round, if there is one
-    bool makes_way = false;         // the heirs need the very blocks that this host holds
+    bool lacks_way = false;         // the heirs need the very blocks that this host holds
+    std::vector<EntryRef> dropped;  // to make way
   };
   // `now` should stand still in an outage. While `more_heirs` may turn up, nothing is evicted or given up.
   // REQUIRES: no heir has a batch, or can be dealt one.
   Verdict end_round(Duration now, bool more_heirs);
-  // Gives up the values of the coldest blocks.
-  std::vector<EntryRef> make_way();
+  // Empties the coldest blocks next. Heirs may evict for their values, and what none takes is dropped.
+  void make_way();
   const Tally& tally() const { return tally_; }
 
  private:
@@ -57,6 +60,7 @@ class Will {
     Value value;
     Fate fate = Fate::kWaits;
     bool has_failed = false;
+    bool is_in_the_way = false;
   };
   // It also holds for all values of that namespace that are no smaller and no newer.
   struct Refusal {
@@ -70,8 +74,7 @@ class Will {
   struct Taker {
     std::vector<size_t> batch;
     std::vector<Refusal> refusals;
-    size_t next = 0;     // these two are of this round
-    uint64_t taken = 0;  // bytes
+    size_t next = 0;  // in this round
   };
   struct Round {
     bool took = false;
@@ -82,6 +85,7 @@ class Will {
 
   Verdict judge(const Round& round, Duration now, bool more_heirs);
   void let_heirs_evict(bool evicts);
+  void order_by_use();
   void order_by_blocks();
   bool give_up(const Item& item);  // false if it is gone anyway
 
@@ -92,8 +96,9 @@ class Will {
   Tally tally_;
   bool evicts_ = false;
   bool has_lost_an_heir_ = false;
-  bool is_pool_full_ = false;  // or was
-  uint64_t way_ = 0;           // the bytes by which room is made in a full pool
+  bool is_ordered_by_blocks_ = false;
+  bool makes_way_ = false;
+  uint64_t way_ = 0;  // the bytes by which room is made in a full pool
   Duration took_at_{};
   std::optional<Duration> failing_since_;
 };

@@ -60,7 +60,8 @@ class Drain {
       }
       const Will::Verdict verdict = will.end_round(now, false);
       if (!verdict.pause) return now;
-      if (verdict.makes_way) will.make_way();
+      if (verdict.lacks_way) will.make_way();
+      std::ranges::for_each(verdict.dropped, on_leaving);
       now += *verdict.pause;
     }
   }
@@ -68,6 +69,7 @@ class Drain {
   std::mt19937_64 random;
   std::deque<TestHeir> heirs;
   std::set<EntryRef> passed_on;
+  std::function<void(EntryRef)> on_leaving = [](EntryRef /*value*/) {};
 
  private:
   void step(Will& will, size_t at) {
@@ -79,8 +81,10 @@ class Drain {
       heir.declines.push_back({place, denial == Denial::kRefused ? Decline::kPoolIsFull : Decline::kNoRoom});
     }
     if (heir.done < heir.batch.size()) return;
-    for (const EntryRef taken : will.settle(static_cast<Head>(at), std::exchange(heir.declines, {})))
+    for (const EntryRef taken : will.settle(static_cast<Head>(at), std::exchange(heir.declines, {}))) {
       EXPECT_TRUE(passed_on.insert(taken).second);
+      on_leaving(taken);
+    }
     heir.batch.clear();
     heir.done = 0;
   }
@@ -149,6 +153,51 @@ TEST(Will, EndsThoughOthersTakeEveryBlockThatItFrees) {
   Will will(values, is_readable);
   drain.run(will);
   EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size());
+}
+
+TEST(Will, LosesLittleInAFullPoolWhateverTheOrderOfUse) {
+  constexpr BlockCount kBlocks = 512;
+  for (const uint64_t size : {240'000, 658'432, 3'271'557}) {
+    SCOPED_TRACE(size);
+    Drain drain(size);
+    TestHeir& heir = drain.heirs.emplace_back();
+    heir.supply.share = kBlocks + 1;
+    heir.supply.most_granted = 1;
+    std::vector<Will::Value> values(kBlocks * kBlockBytes / size);
+    std::map<BlockId, int> pieces;
+    for (uint64_t place = 0; Will::Value & value : values) {
+      value = drain.new_value(1);
+      value.size = size;
+      for (const uint64_t end = place + size; place < end; place += value.pieces.back().length()) {
+        const auto block = static_cast<BlockId>(place / kBlockBytes);
+        value.pieces.emplace_back(block, place % kBlockBytes,
+                                  std::min(end - place, kBlockBytes - place % kBlockBytes));
+        ++pieces[block];
+      }
+    }
+    drain.on_leaving = [&](EntryRef value) {
+      for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces)
+        heir.supply.most_granted += --pieces[piece.block()] == 0 ? 1 : 0;
+    };
+    Will will(values, is_readable);
+    drain.run(will);
+    EXPECT_GE(heir.store->values(), values.size() * 15 / 16);
+  }
+}
+
+TEST(Store, EvictsWholeBlocksOfSmallValuesForALargeHeirloom) {
+  Drain drain(1);
+  TestHeir heir;
+  Will::Value value;
+  for (bool has_room = true; has_room; has_room = !heir.take(value, false)) {
+    value = drain.new_value(1);
+    value.size = 1000;
+  }
+  const uint64_t before = heir.store->values();
+  value.size = 1 << 20;
+  value.used = Instant::clock::now();
+  EXPECT_FALSE(heir.take(value, true));
+  EXPECT_GE(heir.store->values(), before * 2 / 3);
 }
 
 TEST(Store, EvictsNothingForAnHeirloomThatOlderValuesCannotMakeRoomFor) {
