@@ -60,6 +60,7 @@ def test_a_blank_device_beside_a_silent_one_clears_nothing(configure, open_cache
             (line["op"], line.get("area")) == ("cas", "clear-epochs") for line in cluster.log("--device", 1)
         )
 
+    time.sleep(4.3)  # so that an epoch from the clock would be higher, whatever its random part
     before = epochs_made()
     with dead(cluster.devices[0]):
         with dead(cluster.devices[1]):
