@@ -6,4 +6,4 @@
 - **Fix.** A command gives one order, and fences directly on a device that passed it over, unless that memory is younger than the command (`born_at`). `born` is always set, so a raised floor no longer counts as a decision.
 - **Not chosen, or guessed wrong.** Sparing every device whose `born` lies above the order would let a fence exit with 0 and fence nobody, if the command had read only a device that was cut off.
 - **Cost.** Counters begin at 256 for each device, of 16 million.
-- **Tests.** `ActingOnce.AFence*` and `APoolsFirstFenceIsNotRepeatedByAReturningManager`.
+- **Tests.** `ActingOnce.AFence*` and `APoolsFirstFenceIsNotRepeatedByAReturningManager`. The simulation excused every fence within 5 s of an order. It now allows one, and finds the old bug in 2 of its first 28 seeds.

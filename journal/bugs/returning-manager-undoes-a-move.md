@@ -6,4 +6,4 @@
 - **Fix.** The second writer is gone. A former server gets the whole policy by the same steps as any device, `founded` first.
 - **Not chosen, or guessed wrong.** Writing nothing to new memory would leave a move unable to stop an old server that has just rebooted. Forbidding a manager to raise values before it has caught up would deadlock a cold start on memory of an earlier founding, since managers talk only through that memory. A founding in each stamp does not fit in a word.
 - **Cost.** None. A former server that still serves has its allotments set to 0 when a quota falls.
-- **Tests.** `FormerMemory.ThatIsNewLetsNoReturningManagerUndoAMoveOrABan`.
+- **Tests.** `FormerMemory.ThatIsNewLetsNoReturningManagerUndoAMoveOrABan`. `FormerMemory.AndOldFilesUndoNothingUnderRandomFaults` fails on the old code in its 15th move.

@@ -13,3 +13,4 @@
   A lease from the managers would end the first run's claims, and so would taking the word of any host that says that the device has moved.
 - **Tests.** `tests/policy/test_two_servers.py`. `no_manager_can_find` is expected to fail.
 - **Narrowed since,** by [a quorum of managers](../quorum.md). The policy names each device's server, and a spare serves only after `tenure device move` has stopped the old one. Ranks are gone. The fault remains after `--force`, for which `forced_out` is expected to fail, and for two servers at one address. `Quorum.ExpectedToFail*` show that, and a device that was removed by force.
+- **Looked at again for 0.5.0's forced move.** The two runs above still look alike to the old server, so nothing was built. A lease that only *new* claims need would still make claims need a manager. A lease from the other devices fails a pool of one, and lets a dead device stop a live one. Refusing `--force` until every host has left the old server needs a dead host's word. Giving the spare fresh block numbers does end the double holding, and is what `device add` with `device remove --force` already does.

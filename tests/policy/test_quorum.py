@@ -34,6 +34,16 @@ def test_a_restarted_device_waits_says_why_and_costs_no_claim(configure, transpo
     cluster.audit()
 
 
+def test_no_setting_is_read_from_a_device_that_waits(configure):
+    cluster = configure().start()
+    with dead(*cluster.managers):
+        cluster.devices[0].restart()
+        wait_until(lambda: "Device 0 waits for the managers" in health(cluster))
+        for words in (["quota", 0], ["quota"], ["silence"]):
+            done = cluster.tenure(*words, "--timeout", "1s", check=False)
+            assert (done.returncode, done.stdout) == (1, "")
+
+
 def test_a_manager_that_waits_still_fences_and_sweeps_on_a_device_that_waits(configure):
     cluster = configure(managers=3).start()
     victim = cluster.spawn_worker(0)

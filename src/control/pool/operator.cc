@@ -237,7 +237,8 @@ Setting Operator::own_drain(Setting drain) {
 
 Change Operator::assign_drain(Head head, bool drained, uint8_t author) {
   check(head);
-  Change what{.setting = [=](Policy& policy) -> Setting& { return policy.heads[head].quota; }};
+  Change what{.setting = [=](Policy& policy) -> Setting& { return policy.heads[head].quota; },
+              .builds_on_held = true};
   what.numbered = [=, this](Setting quota, const Copies& /*copies*/, uint32_t counter) {
     const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
     return own_drain({counter, author, drained ? own | HeadPolicy::kDrained : own});

@@ -73,7 +73,7 @@ class Pursuit {
       return;
     }
     Setting& setting = change_.setting(policy_);
-    if (!word_) word_ = change_.numbered(setting, copies_, counter_);
+    if (!word_) word_ = change_.numbered(held_ = setting, copies_, counter_);
     end_if_replaced(setting);
     setting = std::max(setting, *word_);
     if (change_.afterwards) change_.afterwards(policy_, copies_);
@@ -88,6 +88,8 @@ class Pursuit {
   // A rival that wants the same replaces nothing.
   void end_if_replaced(Setting seen) const {
     if (acted_ && seen.counter() > acted_->counter() && seen.value() != acted_->value() && seen != word_)
+      throw Replaced();
+    if (word_ && change_.builds_on_held && held_ < seen && seen < *word_ && seen.value() != held_.value())
       throw Replaced();
     if (word_ && seen > *word_ && (seen.value() != word_->value() || seen.author() < word_->author()))
       throw Replaced();
@@ -195,6 +197,7 @@ class Pursuit {
   uint32_t counter_ = 0;          // until one is reserved
   std::optional<Setting> acted_;  // the value that it set at once, with the highest counter of that time
   std::optional<Setting> word_;
+  Setting held_;  // when that was made
 };
 
 }  // namespace

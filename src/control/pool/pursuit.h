@@ -36,6 +36,7 @@ struct Change {
   std::function<Setting&(Policy&)> setting;
   // Its word, for a counter that no earlier change can have.
   std::function<Setting(Setting held, const Copies&, uint32_t counter)> numbered;
+  bool builds_on_held = false;  // so any other value that gets there first replaces it
   Edit afterwards;
   // A fence that the policy does not bring about on that device.
   std::function<std::optional<Fence>(size_t device, const Replica&)> fence_missing;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "control/pool/witness.h"
 #include "core/base/duration.h"
 #include "core/base/link_trouble.h"
 #include "core/base/text.h"
@@ -10,7 +11,7 @@ namespace tenure::cli {
 
 bool has_policy(const control::PoolStatus& status) {
   return std::ranges::any_of(status.devices, [](const control::DeviceStatus& device) {
-    return device.heads.ok() && device.heads.header.admitting != 0;
+    return control::doubt_about(device.heads) == Status::kOk;
   });
 }
 
@@ -31,8 +32,12 @@ bool is_revoked(const cluster::Config& config, Head head, const control::Policy&
 }
 
 control::PoolStatus Console::status(Duration timeout) {
-  control::PoolStatus status = loop.run(pool.status(timeout));
-  require_a_device(status);
+  control::PoolStatus status;
+  poll_until(timeout, 50ms, [&] {
+    status = loop.run(pool.status(timeout));
+    require_a_device(status);
+    return has_policy(status);
+  });
   if (!has_policy(status)) throw std::runtime_error(std::string(explain(Status::kNotReady)));
   return status;
 }

@@ -11,7 +11,7 @@ namespace tenure::cli {
 
 using control::or_null;
 
-// Whether a device that answered has it. One with new memory has not, until it admits hosts.
+// Whether a device that answered has it, and has caught up.
 bool has_policy(const control::PoolStatus& status);
 
 // For commands whose cluster.toml goes to other machines, where a host that it lacks could not restart.
@@ -25,7 +25,7 @@ bool is_revoked(const cluster::Config& config, Head head, const control::Policy&
 struct Console {
   explicit Console(const Common& common) : config(cluster::load_config(common.dir)) {}
 
-  // Throws unless a device that has the policy answers.
+  // Throws unless a device that has the policy answers. One that has just started gets time.
   control::PoolStatus status(Duration timeout = control::Operator::kTimeout);
 
   // Throws if `status` reached no device.
