@@ -91,3 +91,12 @@ def test_no_umask_lets_others_write_among_a_clusters_files(configure):
     lasting = [cluster.dir, cluster.runtime, cluster.runtime / "ports"]
     lasting += [*cluster.dir.glob("**/"), *cluster.runtime.glob("**/")]
     assert [path for path in lasting if path.stat().st_mode & stat.S_IWOTH] == []
+
+
+@needs_root
+@pytest.mark.parametrize("owned", ["keys", "cluster.toml"])
+def test_the_account_that_made_a_cluster_in_roots_folder_is_no_stranger(configure, owned):
+    cluster = configure().start()
+    for path in (cluster.dir / owned, cluster.runtime):
+        os.chown(path, STRANGER, STRANGER)
+    assert cluster.connect().claim(1).release()

@@ -113,7 +113,9 @@ bool reserves_a_device(const Path& runtime, const Config& config) {
 
 }  // namespace
 
-Accounts accounts_of(const Path& dir) { return Accounts::owning({dir, dir / kRuntimeNote}); }
+Accounts accounts_of(const Path& dir) {
+  return Accounts::owning({dir, dir / kConfigFile, dir / "keys", dir / kRuntimeNote});
+}
 
 Path default_runtime_folder(const Path& dir) {
   Path runtime = read_note(dir / kRuntimeNote);

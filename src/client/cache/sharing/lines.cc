@@ -270,8 +270,8 @@ std::string Lines::refusal_by(size_t device) const {
   if (lines_[device]->obstacle() != Status::kDenied)
     return "the pool's devices have no pool-wide cache: upgrade them";
   return fmt::format(
-      "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in every "
-      "device's cluster.toml",
+      "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in the admin "
+      "folder's cluster.toml, and copy that to every device",
       raw(head()));
 }
 
