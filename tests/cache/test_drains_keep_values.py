@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import time
 
 import pytest
 
@@ -195,3 +196,18 @@ def test_a_drain_can_be_called_off_while_a_device_is_down(configure, member, ope
             cluster.tenure("quota", 0, "none", "--timeout", "3s", check=False)
             wait_until(lambda: private.set("probe", b""))
             assert not missing(private, values)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a value's hash does not show its epoch", raises=pytest.fail.Exception)
+def test_an_heir_evicts_nothing_for_a_value_that_another_host_has_cleared(configure, member):
+    cluster = start_members(configure, hosts=2)
+    cluster.tenure("quota", 1, "2MiB")
+    heir = member(cluster, 1, namespace="kept")
+    values = fill(heir, "own", 1, BLOCK)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    fill(member(cluster, 0), "cleared", 1, BLOCK)
+    assert member(cluster, 1).clear()
+    cluster.tenure("host", "drain", 0)
+    if missing(heir, values):
+        pytest.fail("a value that nobody can name has taken a live one's room")
