@@ -13,7 +13,7 @@ from harness import wait_until, watch
 from keepers import keeper_paused, stop_keeper
 from sharing import start_members, start_sharing
 from values import MIB
-from wiretap import LETTERS, Link, Wiretap
+from wiretap import LETTERS, OPS, Link, Wiretap
 
 RUNG = bytes([16])  # a reply's status, as in docs/formats/wire.md
 
@@ -89,3 +89,26 @@ def test_a_hand_over_to_a_former_keepers_host_holds_up_no_delete(configure, open
     stop_keeper(reader)()
     if not watch(lambda: cache.delete("key") is False, 30 if giver == 0 else 2):
         pytest.fail("every delete returned None")
+
+
+def test_an_open_outlasts_devices_that_have_yet_to_follow_its_hosts_admission(
+    configure, open_cache, monkeypatch
+):
+    def opens():
+        with contextlib.suppress(tenure.Unavailable):
+            return open_cache(cluster, shared=True)
+
+    cluster = configure(hosts=1, transport="tcp")
+    monkeypatch.setitem(OPS, "listen", 15)
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        open_cache(cluster.start())
+        user, denial = cluster.spawn_worker(0), tap.trap("worker", "listen", sent=1)
+        user.begin(f"""
+import tenure.cache
+result = tenure.cache.Cache({str(cluster.dir)!r}, 0, shared=True, timeout=200).set("key", b"value")
+""")
+        wait_until(lambda: any(line["op"] == "listen" for line in cluster.log("--rejected")))
+        cluster.set_config("host", 0, share_cache=True)
+        wait_until(opens)
+        denial.let_go()
+        assert user.finish()

@@ -14,6 +14,8 @@ namespace {
 
 constexpr int kMostErasureRounds = 3;
 constexpr int kPatienceInTimeout = 10;
+// A host may just have been made a member. Its lines ask once more in this time.
+constexpr Duration kDevicesFollowEditsWithin = 2200ms;
 
 template <typename Item>
 std::vector<std::string_view> keys_of(std::span<Item> items) {
@@ -128,6 +130,10 @@ void SharedSpace::with_lines(HostAccess& host, const std::function<void(Lines&)>
 
 void SharedSpace::open(HostAccess& host) {
   with_lines(host, [&](Lines& lines) {
+    poll_until(kDevicesFollowEditsWithin, 50ms, [&] {
+      if (lines.refusal()) lines.begin(lines.waits());
+      return !lines.refusal() || host.interrupted()();
+    });
     if (const std::optional<std::string> why = lines.refusal()) Error(Failure::kUnavailable, *why).raise();
     last_epoch_ = Epochs(lines, id_).present().value_or(ClearEpoch{});
     host.switchboard().hint_moves().look(lines);  // or the first miss would ask every member
