@@ -173,7 +173,7 @@ def test_gets_go_on_hitting_while_one_host_has_yet_to_hear_of_a_removal(configur
     set_all(holder)
     with paused(cluster.agents[late]):
         cluster.tenure("device", "remove", 0)
-        assert not watch(lambda: hits(asker) < len(KEYS), 2)
+        assert not watch(lambda: hits(asker) < len(KEYS), 30)
 
 
 def test_values_whose_hints_lie_on_a_dead_device_are_found(configure, open_member):
