@@ -10,7 +10,7 @@ import tenure
 from harness import TENURE, wait_until
 from keepers import restart_keeper
 from lasting_load import value_of
-from releases import PREVIOUS, build, programs_of
+from releases import PREVIOUS, V0_4, build, programs_of
 from supervised import end_supervisor
 
 pytestmark = [pytest.mark.release_only, pytest.mark.long, pytest.mark.timeout(1800)]
@@ -65,9 +65,12 @@ def grants_in(log, head):
 @pytest.mark.parametrize(
     ("restart", "managers"), [(restart_by_hand, 1), (restart_by_hand, 3), (restart_under_up, 2)]
 )
-def test_a_busy_pool_loses_no_claim_byte_value_ban_or_record(configure, monkeypatch, link, restart, managers):
+@pytest.mark.parametrize("release", [PREVIOUS, V0_4])
+def test_a_busy_pool_loses_no_claim_byte_value_ban_or_record(
+    configure, monkeypatch, link, restart, managers, release
+):
     monkeypatch.delenv("TENURE_OVERCOMMIT")
-    with programs_of(build(PREVIOUS)):
+    with programs_of(build(release)):
         transport = "shm" if link == "shm" else "tcp"
         cluster = configure(hosts=BUSY + 1, size="8TiB", devices=2, managers=managers, transport=transport)
         config = cluster.dir / "cluster.toml"
