@@ -90,12 +90,7 @@ def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_p
     run(sys.executable, "-B", "-c", build, tmp_path, cwd=ROOT, **outside)
     run("tar", "-xf", *tmp_path.glob("tenure-*.tar.gz"), cwd=tmp_path)
     (source,) = filter(Path.is_dir, tmp_path.glob("tenure-*"))
-    # As in the Makefile, so that what the release build compiled is used again.
-    outside["env"] |= {
-        "CMAKE_GENERATOR": "Ninja",
-        "CMAKE_CXX_COMPILER_LAUNCHER": "ccache",
-        "CCACHE_BASEDIR": str(source),
-    }
+    outside["env"] |= {"CMAKE_CXX_COMPILER_LAUNCHER": "ccache", "CCACHE_BASEDIR": str(source)}
 
     python = tmp_path / "venv" / "bin" / "python"
     run(sys.executable, "-m", "venv", tmp_path / "venv", **outside)
