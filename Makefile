@@ -12,7 +12,7 @@ export PATH := $(PATH):$(CURDIR)/.tools/bin
 export CCACHE_BASEDIR := $(CURDIR)
 
 cmake_release :=
-cmake_narrow := -DTENURE_NARROW=ON "-DCMAKE_CXX_FLAGS=-fsanitize=vptr -fno-sanitize-recover=all"
+cmake_narrow := -DTENURE_NARROW=ON
 sanitized := -DCMAKE_BUILD_TYPE=Checked "-DCMAKE_BUILD_RPATH=$(CURDIR)/.tools/lib"
 cmake_asan := $(sanitized) -DTENURE_SANITIZE=address,undefined
 cmake_tsan := $(sanitized) -DTENURE_SANITIZE=thread
@@ -23,7 +23,7 @@ endif
 BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
 
 export PYTHON
-export ASAN_OPTIONS := detect_stack_use_after_return=0:handle_sigill=1
+export ASAN_OPTIONS := detect_stack_use_after_return=0
 export UBSAN_OPTIONS := print_stacktrace=1
 
 run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','\'',$(PYTEST_ARGS))' $(FLAVORS)

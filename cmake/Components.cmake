@@ -15,10 +15,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
 add_compile_definitions(TENURE_VERSION="${PROJECT_VERSION}" $<$<BOOL:${TENURE_NARROW}>:TENURE_NARROW>)
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 if(TENURE_SANITIZE)
-  # UBSan traps, and ASan prints the stack. Its own messages are 85 MB, which each start and exit would walk.
-  # Its check of dynamic types cannot trap, so the Makefile gives that to the narrow build.
   add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1
-    $<$<CXX_COMPILER_ID:GNU>:-fsanitize-undefined-trap-on-error>
     $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>) # instrumented code misleads it
   # A sanitized program that can be moved has millions of relocations, which cost each start 80 MB.
   add_link_options(-fsanitize=${TENURE_SANITIZE} $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
