@@ -11,7 +11,7 @@ import tenure
 from faults import dead
 from harness import wait_until, watch
 from keepers import keeper_paused, stop_keeper
-from sharing import start_members, start_sharing
+from sharing import first_host_no_member, start_members, start_sharing
 from values import MIB
 from wiretap import LETTERS, OPS, Link, Wiretap
 
@@ -53,15 +53,16 @@ def test_a_holder_whose_answer_was_only_held_up_is_not_shunned(configure, open_c
         assert patient.exists("key")
 
 
-def test_a_banned_hosts_idle_keeper_stops_trying(configure, open_cache):
-    def rejected_listens():
-        return sum(line["op"] == "listen" for line in cluster.log("--rejected"))
+def rejected_listens(cluster):
+    return sum(line["op"] == "listen" for line in cluster.log("--rejected"))
 
+
+def test_a_banned_hosts_idle_keeper_stops_trying(configure, open_cache):
     cluster = start_members(configure, hosts=1)
     assert open_cache(cluster, shared=True).set("key", b"value")
     cluster.tenure("ban", 0)
     time.sleep(7)  # for a probe, and then two tries
-    assert rejected_listens() < 2
+    assert rejected_listens(cluster) < 2
 
 
 def test_a_refused_open_does_not_make_the_keeper_listen(one_cluster, open_cache):
@@ -107,8 +108,18 @@ def test_an_open_outlasts_devices_that_have_yet_to_follow_its_hosts_admission(
 import tenure.cache
 result = tenure.cache.Cache({str(cluster.dir)!r}, 0, shared=True, timeout=200).set("key", b"value")
 """)
-        wait_until(lambda: any(line["op"] == "listen" for line in cluster.log("--rejected")))
+        wait_until(lambda: rejected_listens(cluster))
         cluster.set_config("host", 0, share_cache=True)
         wait_until(opens)
         denial.let_go()
         assert user.finish()
+
+
+@pytest.mark.xfail(reason="only a try tells it of a readmission", raises=pytest.fail.Exception)
+def test_a_former_members_idle_keeper_stops_trying(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    assert open_cache(cluster, shared=True).set("key", b"value")
+    with first_host_no_member(cluster):
+        cluster.devices[0].restart()
+        if watch(lambda: rejected_listens(cluster) > 2, 30):
+            pytest.fail("it goes on being rejected")
