@@ -1,11 +1,15 @@
 """Steps of the runbook, taken while a machine is away, that must leave the pool serving."""
 
 import json
+import os
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from faults import dead
-from harness import command, is_kept, kept_claim, wait_until
+from harness import command, is_kept, kept_claim, wait_until, watch
 from racks import reach_step_2, rotate_to_the_end
 
 
@@ -90,6 +94,29 @@ def test_a_devices_drain_outlasts_a_rotation(start_rack):
         rotate_to_the_end(rack)
         claim.release()
         drain.result()
+
+
+@pytest.mark.release_only
+def test_a_rotation_under_up_keeps_the_quorum_with_one_of_five_managers_away(configure):
+    cluster = configure(hosts=1, managers=5).up()
+    away = cluster.status()["managers"][4]["pid"]
+    cluster.tenure("silence", "60s")
+    os.kill(away, signal.SIGSTOP)
+    try:
+        wait_until(lambda: "Manager 4 has not been heard" in health(cluster))
+        cluster.tenure("keys", "rotate")
+        cluster.tenure("silence", "50s")
+    finally:
+        os.kill(away, signal.SIGCONT)
+
+
+def test_a_replacement_that_begins_in_a_devices_restart_ends_the_drain(start_rack):
+    rack = start_rack(hosts=1, devices=1, managers=1)
+    rack.tenure("host", "drain", "h0")
+    with ThreadPoolExecutor() as threads, dead(rack.daemons["d0"]):
+        replacing = threads.submit(rack.tenure, "host", "replace", "h0", check=False)
+        assert not watch(replacing.done, 1.5)
+    assert (replacing.result().returncode, rack.status()["hosts"][0]["quota"]) in [(0, None), (1, 0)]
 
 
 def test_a_manager_is_ready_again_once_its_disk_is_back(configure, tmp_path):

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -89,6 +90,19 @@ def test_a_rotation_does_not_begin_on_the_spare(move):
     wait_until(lambda: move.state() == "unnamed", timeout=60)
     done = move.rack.tenure("keys", "rotate", check=False)
     assert done.returncode == 1 and "nothing was changed" in done.stderr and "device move" in done.stderr
+
+
+def test_neither_a_drain_nor_the_list_of_quotas_takes_the_spares_word(move):
+    move = move(devices=2)
+    rack = move.rack
+    held = [move.worker.claim(300, wait=True, timeout=60) for _ in range(2)]
+    with ThreadPoolExecutor() as threads:
+        drain = threads.submit(rack.tenure, "device", "drain", 0, "--wait", "4s", check=False)
+        wait_until(lambda: move.state() != "serving")
+        move.tell("admin")
+        assert drain.result().returncode == 1
+    assert rack.tenure("quota", check=False).returncode == 1
+    assert not any(map(is_fenced, held))
 
 
 def test_an_address_that_was_changed_by_mistake_costs_no_claim(move):

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRetry = 50ms;
 constexpr Duration kLongestOvertime = 60s;
+constexpr int kReadingsToAnswer = 16;  // a manager answers only once it has settled with the slowest device
 
 using Copies = std::vector<Replica>;
 
@@ -51,14 +52,14 @@ class FenceOrder {
 
   void give(Policy& policy, const Copies& copies) {
     Setting& order = policy.heads[head_].fence;
+    const Duration elapsed = targets_.empty() ? 0s : runtime_.now() - began_;
     if (targets_.empty()) order = policy.successor(order, raw(cause_), 0);
     targets_.resize(copies.size());
     for (size_t device = 0; device < copies.size(); ++device) {
       const Heads& heads = copies[device].heads;
       if (heads.ok() && targets_[device].id != heads.id)
-        targets_[device] = {heads.id, current_at_start(heads)};
+        targets_[device] = {heads.id, current_at_start(heads, elapsed)};
     }
-    elapsed_ = runtime_.now() - began_;
   }
 
   std::optional<Fence> missing(size_t device, const Replica& copy) const {
@@ -78,8 +79,8 @@ class FenceOrder {
   };
 
   // A device that was away at first may have been fenced since the start, or have new memory.
-  Incarnation current_at_start(const Heads& heads) const {
-    const auto is_since = [&](DeviceTime time) { return time <= heads.now && time > heads.now - elapsed_; };
+  Incarnation current_at_start(const Heads& heads, Duration elapsed) const {
+    const auto is_since = [&](DeviceTime time) { return time <= heads.now && time > heads.now - elapsed; };
     const HeadRecord record = heads.of(head_);
     const bool has_ended = is_since(record.fenced_at) || is_since(ManagersBoard::of(heads.header).born_at);
     return has_ended ? Incarnation{} : record.tenancy.number();
@@ -89,7 +90,6 @@ class FenceOrder {
   const Head head_;
   const FenceCause cause_;
   const Instant began_ = runtime_.now();
-  Duration elapsed_{};  // at the last call, and so before the copies were read
   std::vector<Target> targets_;
 };
 
@@ -288,7 +288,8 @@ Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {
     Task<std::optional<bool>> wait = within(runtime_, kRetry, end_of(pursuit));
     const std::optional<bool> ended = co_await wait;
     const Instant now = runtime_.now();
-    if (ended || now >= last || (!outcome.unhindered && now >= gives_up)) co_return outcome;
+    if (ended || now >= last || (!outcome.unhindered && now >= gives_up + kReadingsToAnswer * outcome.lag))
+      co_return outcome;
     // It learns only that much later that a manager is away.
     if (outcome.unhindered) gives_up = std::max(gives_up, now + timeout - Question::kListening);
   }

@@ -6,11 +6,14 @@
 namespace tenure::control {
 namespace {
 
-Change naming(DeviceIndex device, std::function<uint32_t(Setting)> name_after) {
+Change naming(DeviceIndex device, std::function<std::optional<uint32_t>(Setting)> name_after) {
   return {.setting = [=](Policy& policy) -> Setting& { return policy.servers.at(raw(device)); },
-          .numbered = [name_after = std::move(name_after)](
-                          Setting held, const Change::Copies& /*copies*/,
-                          uint32_t counter) { return Setting(counter, raw(kOperator), name_after(held)); },
+          .numbered =
+              [name_after = std::move(name_after)](Setting held, const Change::Copies& /*copies*/,
+                                                   uint32_t counter) {
+                const std::optional<uint32_t> name = name_after(held);
+                return name ? Setting(counter, raw(kOperator), *name) : held;
+              },
           .moving = device,
           .needs_policy = false};
 }
@@ -29,7 +32,10 @@ Task<Replica> server_at(ManagerPort& port, std::string_view advice) {
 // After the first change no server serves, and no other change is complete.
 Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string> from, Duration timeout) {
   const Replica next = co_await server_at(port(device), "start the device's new server there");
-  const ServerName name = next.roll.server;
+  const std::string& address = port(device).site.endpoint.address;
+  // It takes the name of a new address as soon as a manager reaches it there.
+  const ServerName name =
+      next.file().address == server_name(address) ? server_name(address) : next.roll.server;
   Site site = port(device).site;
   site.endpoint.address = from.value_or("");
   ManagerPort former = port(device).at(site);
@@ -37,7 +43,6 @@ Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string
   if (from)
     old = co_await server_at(former, "if the old server is off for good, give --force in place of --from");
   const bool must_stop = from && old.heads.id != next.heads.id;
-  const std::string& address = port(device).site.endpoint.address;
   const bool waits_under_the_old_name =
       !next.admitting() && next.servers[raw(device)].value() == raw(name) && name != server_name(address);
   if (from ? must_stop && old.roll.server == name : waits_under_the_old_name) {
@@ -48,9 +53,9 @@ Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string
   }
 
   bool is_needless = false;
-  const auto leaving = [&](Setting named) {
-    is_needless = named.value() == raw(name);
-    if (is_needless) return raw(name);
+  const auto leaving = [&](Setting named) -> std::optional<uint32_t> {
+    is_needless = named.value() == raw(name) || (!must_stop && named.value() == raw(next.roll.server));
+    if (is_needless) return std::nullopt;
     if (from && named.value() != 0 && (named.value() | 1) != raw(old.roll.server)) {
       throw std::runtime_error(
           fmt::format("the server at {} is not the one that device {} has had", *from, raw(device)));

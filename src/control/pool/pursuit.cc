@@ -36,7 +36,6 @@ class Pursuit {
       }
       outcome_.recorded = counter_ != 0 || change_.at_once;
       if (counter_ == 0 && change_.numbered) {
-        note_what_has_acted();
         co_await reserve_counter();
         is_read = true;
         continue;
@@ -70,6 +69,7 @@ class Pursuit {
   void edit() {
     if (counter_ == 0) {
       if (change_.at_once) change_.at_once(policy_, copies_);
+      if (change_.at_once && change_.setting) note_what_has_acted();
       return;
     }
     Setting& setting = change_.setting(policy_);
@@ -81,8 +81,9 @@ class Pursuit {
 
   // A device that has caught up knows every counter that was reserved earlier. No other serves anybody.
   void note_what_has_acted() {
-    if (change_.at_once && std::ranges::any_of(copies_, &Replica::has_caught_up))
-      acted_ = Setting(policy_.highest_counter(), 0, change_.setting(policy_).value());
+    if (!acted_ && std::ranges::none_of(copies_, &Replica::has_caught_up)) return;
+    acted_ =
+        Setting(acted_ ? acted_->counter() : policy_.highest_counter(), 0, change_.setting(policy_).value());
   }
 
   // A rival that wants the same replaces nothing.
@@ -113,7 +114,9 @@ class Pursuit {
       if (change_.veto) change_.veto(seen);
       if (change_.setting) end_if_replaced(change_.setting(seen));
     };
+    const Instant began = runtime_.now();
     copies_ = co_await replicas_.settle(policy_, veto);
+    const Duration took = runtime_.now() - began;
     if (!policy_.pool.fits(copies_.size())) {
       throw std::runtime_error(
           fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
@@ -126,6 +129,8 @@ class Pursuit {
         outcome_.unreached.push_back({DeviceIndex{} + device, why});
     }
     outcome_.unhindered = outcome_.unreached.empty() && outcome_.managers_needed == 0;
+    // One slow reading may be a stall.
+    if (outcome_.unreached.empty()) outcome_.lag = std::min(took, std::exchange(last_took_, took));
   }
 
   Status obstacle_on(size_t device) const {
@@ -135,7 +140,9 @@ class Pursuit {
     if (!policy_.may_serve(device, copy.roll.server)) {
       return copy.roll.readiness == Readiness::kWaiting ? Status::kNotReady : Status::kUnnamed;
     }
-    return copy.admitting() ? Status::kOk : Status::kNotReady;
+    const bool needs_round =
+        std::ranges::any_of(change_.limited, [this](Head head) { return policy_.limit(head).has_value(); });
+    return (needs_round ? copy.serves() : copy.admitting()) ? Status::kOk : Status::kNotReady;
   }
 
   // A counter is on most disks, as the floor, before any setting has it. So even a change that reached only
@@ -196,6 +203,7 @@ class Pursuit {
   Change::Copies copies_;
   uint32_t counter_ = 0;          // until one is reserved
   std::optional<Setting> acted_;  // the value that it set at once, with the highest counter of that time
+  Duration last_took_{};
   std::optional<Setting> word_;
   Setting held_;  // when that was made
 };

@@ -20,6 +20,7 @@ struct ChangeOutcome {
   // While it waits for managers: how many must answer, and how many have.
   unsigned managers_needed = 0;
   unsigned managers_heard = 0;
+  Duration lag{};  // how long a reading of the devices steadily takes
 
   bool complete() const { return unreached.empty() && saved && !unallotted; }
   std::string shortfall() const;  // for a user: why it is not complete, and what happens next

@@ -63,6 +63,43 @@ TEST_F(ActingOnce, ABanThatIsHeldUpAtAnyStepUndoesNoLaterUnban) {
   }
 }
 
+TEST_F(ActingOnce, ABanThatHasYetToSeeItselfActUndoesNoLaterUnban) {
+  begin(3);
+  pool.loses_reply = [this] {
+    if (record().banned.value() != 0) pool.lag.fill(800ms);
+    return false;
+  };
+  control::Operator slow(pool, pool.sites, {});
+  Task<control::ChangeOutcome> banning = slow.ban(kHead);
+  while (pool.lag[0] == 0s) pool.pass(control::TestPool::kRoundTrip);
+  pool.pass(control::TestPool::kRoundTrip);
+  pool.loses_reply = [] { return false; };
+  pool.lag = {};
+  ASSERT_TRUE(unban().complete());
+  EXPECT_TRUE(pool.run(std::move(banning)).replaced);
+}
+
+TEST_F(ActingOnce, AFenceThatAnotherBringsToASlowDeviceIsNotRepeatedThere) {
+  device::Rig& second = add_server();
+  begin(3);
+  managers = {};
+  second.attach(raw(kHead));
+  control::Replicas nearby(pool, {}, kOperator);
+  nearby.extend(pool.sites);
+  pool.lag[1] = 700ms;
+  control::Operator op(pool, pool.sites, {});
+  Task<control::ChangeOutcome> fencing = op.fence(kHead);
+  pool.pass(250ms);
+  pool.lag[1] = 0s;
+  control::Policy policy;
+  pool.run(nearby.settle(policy));
+  ASSERT_FALSE(is_live_on(second));
+  second.attach(raw(kHead));
+  pool.lag[1] = 700ms;
+  ASSERT_TRUE(pool.run(std::move(fencing)).complete());
+  EXPECT_TRUE(is_live_on(second));
+}
+
 // The end of a drain writes back the quota that it has read.
 TEST_F(ActingOnce, TheEndOfADrainUndoesNoCompleteQuota) {
   begin(3);

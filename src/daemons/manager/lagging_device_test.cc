@@ -1,4 +1,6 @@
 // Changes of policy beside a device that is slow or away.
+#include <gtest/gtest-spi.h>
+
 #include "daemons/manager/testing_quorum.h"
 
 namespace tenure::manager {
@@ -19,8 +21,23 @@ TEST_F(LaggingDevice, IsHeardWhateverItsLag) {
 }
 
 TEST_F(LaggingDevice, GetsAQuotaWithNoManagerBlamed) {
-  for (pool.lag[1] = 200ms; pool.lag[1] <= 500ms; pool.lag[1] += 100ms)
+  for (pool.lag[1] = 200ms; pool.lag[1] <= 700ms; pool.lag[1] += 100ms)
     EXPECT_EQ(pool.run(op().set_quota(kHead, pool.lag[1] / 1ms)).shortfall(), "") << pool.lag[1] / 1ms;
+}
+
+// A known issue. Managers settle with all devices in step, and answer none until that has ended.
+TEST_F(LaggingDevice, ExpectedToFailThatTakesNearlyASecondKeepsNoUnbanFromTheOthers) {
+  pool.lag[1] = 800ms;
+  pool.pass(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pool.run(op().unban(kHead)).recorded), "");
+}
+
+TEST_F(LaggingDevice, ThatWaitsIsNamedByAQuotaInTime) {
+  pool.rigs[1].options.file.managers = 7;
+  restart(pool.rigs[1]);
+  const Instant began = pool.now();
+  EXPECT_EQ(pool.run(op().set_quota(kHead, 8, 2s)).unreached.size(), 1);
+  EXPECT_LT(pool.now() - began, 3s);
 }
 
 TEST_F(LaggingDevice, ThatHasStalledDelaysAnUnbanOnlyBriefly) {

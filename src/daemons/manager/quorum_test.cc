@@ -311,6 +311,21 @@ TEST_F(Quorum, ExpectedToFailADeviceThatWasRemovedWhileOutOfReachAdmitsNoBannedH
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(attach_after(1min), Status::kOk), "");
 }
 
+TEST_F(Quorum, AMoveOfMemoryThatHasYetToTakeItsNewNameCostsNoClaim) {
+  begin(1);
+  rig.attach(1);
+  managers = {};
+  rig.options.file.address = rig.options.server = control::server_name(pool.sites[0].endpoint.address);
+  restart(rig);
+  control::Operator op(pool, pool.sites, {});
+  Task<control::ChangeOutcome> moving = op.move(kFirst, std::nullopt);
+  pool.pass(1s);
+  start(0);
+  EXPECT_TRUE(pool.run(std::move(moving)).complete());
+  EXPECT_EQ(attach_after(1s), Status::kOk);
+  EXPECT_TRUE(rig.record(1).tenancy.is_live());
+}
+
 TEST_F(Quorum, MemoryThatGetsANewAddressNeedsNoMoveAndNorDoesTheNextThere) {
   begin(1);
   rig.attach(1);

@@ -36,6 +36,7 @@ control::PoolStatus Console::status(Duration timeout) {
   poll_until(timeout, 50ms, [&] {
     status = loop.run(pool.status(timeout));
     require_a_device(status);
+    control::count_doubtful_as_unreached(status);
     return has_policy(status);
   });
   if (!has_policy(status)) throw std::runtime_error(std::string(explain(Status::kNotReady)));

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "control/offers/request.h"
+#include "control/pool/witness.h"
 #include "core/config/address.h"
 #include "core/config/deployment.h"
 #include "core/config/pids.h"
@@ -129,13 +130,16 @@ int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
   control::ChangeOutcome outcome = device.require(Duty::kDraining);
   if (device.is_among(outcome.unreached)) {
+    if (std::ranges::count(outcome.unreached, Status::kBroken, &control::Unreached::why) == 0)
+      require_complete(common, outcome);
     throw std::runtime_error(
         fmt::format("device {0} does not answer, so it cannot be emptied. It will grant no claims if it "
                     "comes back. If it is "
                     "gone for good, run `tenure device remove {0} --force`",
                     device.index()));
   }
-  control::Heads heads;
+  control::Heads heads = device.look();
+  ServerName server = Roll::of(heads.header).server;
   device.stop_asking();  // a head has room for only a few requests
   const DrainReports earlier = drain_reports(device.status());
   // New memory that still waits for the policy does not drain yet, but grants nothing.
@@ -144,6 +148,10 @@ int drain(const Common& common, const DeviceFlags& flags) {
   poll_until(flags.wait, kLookAgain, [&] {
     device.follow_folder();
     heads = device.look();
+    // New memory shows that the claims are gone only if it is that server's, and not a spare's.
+    const Status doubt = control::doubt_about(heads);
+    if (doubt == Status::kOk) server = Roll::of(heads.header).server;
+    if (Roll::of(heads.header).server != server) heads = {doubt};
     if (heads.is_removed()) return true;
     if (heads.ok()) progress.note(heads.held());
     if (grants() && !device.status().policy.drains(device.index())) return true;

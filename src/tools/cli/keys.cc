@@ -26,11 +26,18 @@ constexpr Duration kLookAgain = 100ms;
 // to go.
 KeysInUse restart_those_behind(const Config& config, const KeyRotation& rotation) {
   Daemons restarted;
+  std::optional<DaemonId> in_turn;
   const Instant deadline = Instant::clock::now() + kRestartPatience;
   for (;; std::this_thread::sleep_for(kLookAgain)) {
     KeysInUse use = find_keys_in_use(config, rotation);
     if (use.is_caught_up() || Instant::clock::now() > deadline) return use;
+    // Managers catch up together only if all run. The one before gets a look's time to show that it has not.
+    const bool take_turns = std::ranges::count(use.away, Kind::kManager, &DaemonId::kind) > 0;
+    const auto first = std::ranges::find(use.behind, Kind::kManager, &DaemonId::kind);
+    const std::optional<DaemonId> due =
+        std::exchange(in_turn, first == use.behind.end() ? std::nullopt : std::optional(*first));
     for (const DaemonId daemon : use.behind) {
+      if (take_turns && daemon.kind == Kind::kManager && daemon != due) continue;
       const std::optional<pid_t> pid = cluster::read_pids(config.dir).find(daemon);
       if (pid && restarted.insert(daemon).second) {
         kill(*pid, SIGTERM);

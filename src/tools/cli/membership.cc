@@ -41,6 +41,15 @@ class HostOnPool {
     status_ = loop_.run(view_->pool.status());
     control::count_doubtful_as_unreached(status_);
   }
+  // For one who goes by the policy. A change would wait for a device too, but only after it was decided on.
+  void await_policy() {
+    poll_until(control::Operator::kTimeout, 50ms, [this] {
+      if (!has_policy(status_)) look();
+      return has_policy(status_);
+    });
+    if (has_policy(status_)) return;
+    throw std::runtime_error(control::ChangeOutcome{.unreached = status_.unreached}.shortfall());
+  }
   // For one who waits without holding the folder, whose keys and devices may change meanwhile.
   void follow_folder() { view_ = client_.view(); }
   const control::PoolStatus& status() const { return status_; }
@@ -234,6 +243,7 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
 
   HostOnPool member(config, old.head);
+  member.await_policy();
   refuse_if_a_host_is_forgotten(config, member.status());
   member.refuse_to_undo_removal();
   const uint32_t generation = member.next_generation();
@@ -337,6 +347,7 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   const std::string text = editor.without(host);
 
   HostOnPool member(editor.config(), host.head);
+  member.await_policy();
   refuse_if_a_host_is_forgotten(editor.config(), member.status());
   if (!flags.force) refuse_unless_empty(member, host);
   const uint32_t generation = member.next_holders_generation();
