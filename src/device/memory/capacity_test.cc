@@ -43,6 +43,7 @@ TEST_F(CapacityTest, OnlyTheFirstBlocksAreClaimedOrOffered) {
 }
 
 TEST_F(CapacityTest, BlocksThatWereGrantedAroundALoweredBudgetCanAllBeWritten) {
+  set_budget(8, true);
   ASSERT_EQ(claim(alice, 4, 4), Status::kOk);
   set_budget(4);
   ASSERT_EQ(claim(alice, 0, 4), Status::kOk);
