@@ -51,5 +51,5 @@ An agent's mark from the future still wipes, however late: the device cannot tel
 
 ## Left
 
-- A paused worker may have an answer in its socket that its file lacks. From when it wakes and reads that until it has dialled again, a sibling can read the bytes from before.
+- A paused worker may have an answer in its socket that its file lacks. That was [mended later](bugs/sibling-reads-older-bytes-after-a-restore.md).
 - A worker or an agent of 0.4.0 keeps no file.

@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -72,6 +73,25 @@ def test_a_holder_reads_nothing_once_a_siblings_store_is_lost(pool, fate):
         claim.read(0, 3, timeout=60)
     assert fenced.value.cause == "device-lost"
     assert is_kept(bystander)
+
+
+def test_a_store_whose_answer_arrives_after_its_loss_does_not_succeed(tapped):
+    cluster, tap = tapped(size="16MiB")
+    cluster.tenure("silence", "60s")
+    storer = cluster.spawn_worker(0)
+    claim = kept_claim(storer)
+    with ThreadPoolExecutor() as threads:
+        trap = tap.trap("worker", "store", least=4096)
+        storing = threads.submit(claim.write, 0, bytes(4096), timeout=60)
+        trap.wait()
+        with paused(storer):
+            with lost_past(cluster):
+                trap.let_go()
+                wait_until(lambda: any(r["op"] == "store" and 4096 in r.values() for r in cluster.log()))
+            cluster.wait_attached()
+            kept_claim(cluster.connect(0))  # so the agent has testified
+        with pytest.raises(tenure.Fenced):
+            storing.result()
 
 
 def joins_and_leaves(pool):

@@ -49,7 +49,7 @@ class Host final : private agent::AgentEnvironment {
 
   bool save(const agent::State& state) override;
   bool lives(agent::Use use) override { return users_.contains(use); }
-  const Testimonies* testimonies(Slot slot) override { return testimonies_[raw(slot)].get(); }
+  Testimonies* testimonies(Slot slot) override { return testimonies_[raw(slot)].get(); }
   void grant(agent::Use use, const Grant& grant) override;
   void ping(agent::Use use) override;
   void ring(DeviceIndex device) override;

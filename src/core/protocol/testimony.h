@@ -38,10 +38,18 @@ struct Testimony {
   void note_stripe(size_t stripe, uint32_t answers) { put(stripes[stripe - 1], answers); }
   void note_fence() { put(tenancy, {get(tenancy).number(), Standing::kFenced}); }
 
+  // The agent notes the device's start before it reads, and the worker looks at that after it notes an
+  // answer. So either the device is shown the answer, or the worker knows that it came from an earlier
+  // server.
+  void note_start(DeviceTime start) {
+    std::atomic_ref(shown_to).exchange(static_cast<uint32_t>(start.time_since_epoch().count()));
+  }
+  uint32_t latest_start() { return std::atomic_ref(shown_to).fetch_add(0); }
+
   Testimony read() const {
     const auto of = [](const Channel& channel) { return Channel{get(channel.token), get(channel.answers)}; };
     Testimony copy{
-        get(device), get(incarnation), get(tenancy), get(slot), {of(channels[0]), of(channels[1])}};
+        get(device), get(incarnation), get(tenancy), get(slot), 0, {of(channels[0]), of(channels[1])}};
     for (size_t index = 0; index < kMaxStripes; ++index) copy.stripes[index] = get(stripes[index]);
     return copy;
   }
@@ -49,7 +57,8 @@ struct Testimony {
   DeviceId device{};
   Incarnation incarnation{};
   Tenancy<Epoch> tenancy;  // fenced, once the worker has been told so
-  uint64_t slot = 0;
+  uint32_t slot = 0;
+  uint32_t shown_to = 0;                        // 0 on the wire
   std::array<Channel, 2> channels{};            // for claims, and for bulk
   std::array<uint32_t, kMaxStripes> stripes{};  // their answers
 

@@ -36,7 +36,7 @@ class AgentEnvironment {
   // Whether the worker's process exists, even if it is paused. Once false, false for good.
   virtual bool lives(Use use) = 0;
   // What the slot's workers were told, living or not. Null if none has left any.
-  virtual const Testimonies* testimonies(Slot /*slot*/) { return nullptr; }
+  virtual Testimonies* testimonies(Slot /*slot*/) { return nullptr; }
   // The worker is no longer a member.
   virtual void forget(Use /*use*/) {}
   // It may be dropped if the worker is not connected: join() sends it again.

@@ -46,7 +46,7 @@ class Daemon : private AgentEnvironment {
 
   bool save(const State& state) override;
   bool lives(Use use) override { return folder_.is_locked(use); }
-  const Testimonies* testimonies(Slot slot) override { return folder_.testimonies(slot); }
+  Testimonies* testimonies(Slot slot) override { return folder_.testimonies(slot); }
   void forget(Use use) override;
   void grant(Use use, const Grant& grant) override;
   void ping(Use use) override;

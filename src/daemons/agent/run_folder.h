@@ -41,7 +41,7 @@ class RunFolder {
   // The file stays when its worker ends, and the slot's next worker takes it over.
   Fd open_testimonies(Slot slot);
   // Null if the slot has had no worker that testifies.
-  const Testimonies* testimonies(Slot slot) const { return testimonies_[raw(slot)].get(); }
+  Testimonies* testimonies(Slot slot) const { return testimonies_[raw(slot)].get(); }
 
  private:
   struct WorkerFile {

@@ -76,14 +76,16 @@ std::vector<Slot> Slots::seat_newcomers(State& next) const {
 }
 
 // A restore breaks every link, so once on each is enough.
-Task<Status> Slots::testify() {
+Task<Status> Slots::testify(DeviceTime start) {
   const uint64_t link = commands_.links_opened();
   if (link == testified_on_ || !commands_.features().has(Feature::kWitnesses)) co_return Status::kOk;
+  if (!commands_.is_open()) co_return Status::kBroken;  // the next link may reach a later server
   const Identity& agent = commands_.identity();
   std::vector<Testimony> all;
   for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
-    const Testimonies* file = context_.environment.testimonies(slot);
+    Testimonies* file = context_.environment.testimonies(slot);
     if (file == nullptr) continue;
+    file->at(raw(device_)).note_start(start);
     const Testimony said = file->at(raw(device_)).read();
     if (said.device == agent.device && said.incarnation == agent.incarnation && said.slot == raw(slot))
       all.push_back(said);
@@ -94,10 +96,13 @@ Task<Status> Slots::testify() {
 }
 
 Task<Status> Slots::reconcile() {
-  const Reply read =
-      co_await commands_.load(layout_.slots.at(Layout::slot_index(head_, Slot{})), sizeof records_);
+  const std::array<Range, 2> ranges{
+      {{layout_.slots.at(Layout::slot_index(head_, Slot{})), sizeof records_},
+       {layout_.header.start + offsetof(ControlHeader, restart), sizeof(DeviceTime)}}};
+  const Reply read = co_await commands_.load(ranges);
   if (!read.ok()) co_return read.status;
-  const Status testified = co_await testify();
+  const Status testified =
+      co_await testify(read_as<DeviceTime>(ByteView(read.payload).subspan(sizeof records_)));
   if (testified != Status::kOk) co_return testified;
   const auto records = read_as<decltype(records_)>(read.payload);
   // The memory has been put back to before an epoch that a worker was told of, and would begin it again.

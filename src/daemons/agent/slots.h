@@ -30,7 +30,7 @@ class Slots {
  private:
   Task<> reconcile_for_ever();
   Task<Status> reconcile();
-  Task<Status> testify();
+  Task<Status> testify(DeviceTime start);
   Task<> sweep_for_ever();
   // Without one, the agent cannot tell whether that epoch's worker lives.
   bool has_seat(Slot slot, Epoch epoch) const;
