@@ -15,6 +15,8 @@ constexpr Duration kPeriod = 3s;
 constexpr uint64_t kChunksPerRefill = 16;  // for each thread
 constexpr uint64_t kChunksPerLook = 32;
 
+constexpr uint64_t kLeastForBodies = 1 << 20;  // so that hand-overs go on when no memory is spare
+
 constexpr size_t kPagesPerBatch = 64;
 // Serving while counting needs all of the last server's memory mapped at once.
 constexpr uint64_t kMostMapped = uint64_t{32} << 40;
@@ -95,8 +97,10 @@ void Arena::end_count() {
 
 // Takes one window, or all the following ones that are not mapped and so have nothing in use.
 bool Arena::sweep() {
+  if (counting_ || !is_recounting()) return false;
+  const MutexLock sweeping(sweeping_);
   const Chunk first = swept_;
-  if (first == counted_end_) return false;
+  if (first == counted_end_) return true;  // another thread has just made room
   const auto is_mapped = [this](Chunk chunk) { return windows_[raw(chunk) / kWindowChunks] != nullptr; };
   Chunk last{round_up(raw(first) + 1, kWindowChunks)};
   Chunk unused = first;
@@ -251,6 +255,8 @@ uint64_t Arena::find_room(uint64_t resident) const {
 // too.
 bool Arena::may_take_a_chunk() {
   if (limits_.is_for_data && memory_.room_for_data(promised_) < kChunkBytes) return false;
+  if (!limits_.is_for_data && backing().resident >= kLeastForBodies && !memory_.take_spare(kChunkBytes))
+    return false;
   if (safe_chunks_-- > 0) return true;
   const uint64_t chunks = memory_left(backing().resident) / kChunkBytes;
   safe_chunks_ = static_cast<int64_t>(std::min(chunks / kChunksPerLook, kChunksPerLook));

@@ -43,6 +43,8 @@ class Arena {
   // memory, a step at a time, and returns whether there is more.
   bool serves_while_counting() const { return serves_while_counting_; }
   bool is_counting() const { return counting_; }
+  // Meanwhile the file has memory that `backing` does not count.
+  bool is_recounting() const { return swept_ < counted_end_; }
   void keep(Piece piece);
   void end_count();
   bool sweep();
@@ -128,6 +130,7 @@ class Arena {
   uint64_t fewest_ready_ ABSL_GUARDED_BY(lock_) = 0;       // in this period
 
   Mutex gathering_;
+  Mutex sweeping_;
   Mutex vacancy_lock_;                                            // held across system calls
   std::map<Chunk, Chunk> vacant_ ABSL_GUARDED_BY(vacancy_lock_);  // from each run's first chunk to its end
   std::vector<Mapping> mappings_ ABSL_GUARDED_BY(vacancy_lock_);

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "core/base/cgroup.h"
+#include "core/protocol/fair_records.h"
 #include "device/memory/piece.h"
 
 namespace tenure::device {
@@ -19,9 +20,12 @@ uint64_t slack_in(uint64_t room) { return std::max(room / 64, std::min<uint64_t>
 
 }  // namespace
 
-uint64_t default_budget(BlockCount blocks, unsigned devices, const std::filesystem::path& root) {
+uint64_t default_budget(BlockCount blocks, std::span<const BlockCount> neighbours,
+                        const std::filesystem::path& root) {
   const uint64_t ram = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  const uint64_t share = std::min(ram, memory_limit(MemoryLimit::kAny, root)) / 4 * 3 / devices;
+  std::vector<Sharer> others;
+  for (const BlockCount size : neighbours) others.push_back({size * (kBlockBytes + kMetadataPerBlock)});
+  const uint64_t share = fair_part(std::min(ram, memory_limit(MemoryLimit::kAny, root)) / 4 * 3, others);
   const uint64_t budget = share - std::min(blocks * kMetadataPerBlock, share / 8 * 7);
   return round_up(std::max<uint64_t>(budget, 1), kChunkBytes);
 }
@@ -32,6 +36,12 @@ uint64_t most_file_bytes(BlockCount blocks, uint64_t budget) {
 }
 
 uint64_t least_room_for(uint64_t granted) { return granted + slack_in(granted) / 2; }
+
+// Indexes and page tables each take a 512th, and new heads a little.
+uint64_t yet_to_take(const Backing& backing) {
+  const uint64_t extra = std::max(backing.budget / 256, std::min<uint64_t>(backing.budget / 32, 8 << 20));
+  return beyond(backing.budget + extra, backing.resident);
+}
 
 uint64_t fair_part(uint64_t total, const std::vector<Sharer>& others) {
   uint64_t part = 0;

@@ -2,21 +2,27 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
-#include "core/base/units.h"
+#include "core/protocol/records.h"
 
 namespace tenure::device {
 
-// Three quarters of what the machine and this process's cgroups allow, divided among the machine's `devices`,
-// less the metadata. Past those limits the kernel kills, where a full tmpfs only fails the store.
-uint64_t default_budget(BlockCount blocks, unsigned devices, const std::filesystem::path& root = "/");
+// Three quarters of what the machine and this process's cgroups allow, less the metadata. It shares that
+// equally with `neighbours` of those sizes, as far as they can use it. Past those limits the kernel kills,
+// where a full tmpfs only fails the store.
+uint64_t default_budget(BlockCount blocks, std::span<const BlockCount> neighbours,
+                        const std::filesystem::path& root = "/");
 
 // No less than the file of such a device takes once it is full.
 uint64_t most_file_bytes(BlockCount blocks, uint64_t budget);
 
 // What that much needs with its slack. No more than the room on which a device grants it.
 uint64_t least_room_for(uint64_t granted);
+
+// What a device would still take if all that it may have granted were written.
+uint64_t yet_to_take(const Backing& backing);
 
 struct Sharer {
   uint64_t wants = 0;

@@ -21,7 +21,7 @@ class DefaultBudget : public testing::Test {
     std::ofstream(root_.path() / name) << text << '\n';
   }
   uint64_t mebibytes(unsigned devices = 1, BlockCount blocks = 1) const {
-    return default_budget(blocks, devices, root_.path()) / kMiB;
+    return default_budget(blocks, std::vector(devices - 1, kMaxPoolBlocks), root_.path()) / kMiB;
   }
 
   TempFolder root_;
@@ -38,6 +38,12 @@ TEST_F(DefaultBudget, FollowsTheTightestCgroupAndIsSharedAmongDevices) {
   EXPECT_EQ(mebibytes(), 300);
   EXPECT_EQ(mebibytes(3), 100);
   EXPECT_EQ(mebibytes(1, 1 << 22), 300 - 128);
+}
+
+TEST_F(DefaultBudget, LeavesASmallNeighbourOnlyWhatThatCanUse) {
+  write("proc/self/cgroup", "0::/pool");
+  write("sys/fs/cgroup/pool/memory.max", std::to_string(400 * kMiB));
+  EXPECT_EQ(default_budget(1000, std::array{BlockCount{10}}, root_.path()) / kMiB, 280);
 }
 
 TEST_F(DefaultBudget, FindsTheLimitOfAContainerUnderCgroupVersion1) {

@@ -23,16 +23,26 @@ CacheArea::CacheArea(const Memory& memory, Staging& staging, const Gate& gate, c
       gate_(gate),
       members_(members),
       words_(memory.map(memory.plan().cache_area)),
-      backed_(memory.plan().cache_area.bytes / kPageBytes) {}
+      pages_(memory.plan().cache_area.bytes / kPageBytes) {}
 
 uint64_t* CacheArea::word_at(Address address) {
-  const uint64_t offset = raw(address) - raw(memory_.layout().clear_epochs.start);
-  if (bool& backed = backed_[offset / kPageBytes]; !get(backed)) {
-    if (!memory_.allocate_file(memory_.plan().cache_area.offset + round_down(offset, kPageBytes), kPageBytes))
-      return nullptr;
-    put(backed, true);
+  const uint64_t offset = offset_of(address);
+  Page& page = pages_[offset / kPageBytes];
+  if (Page known = get(page); known == Page::kUnseen) {
+    std::array<std::byte, kPageBytes> bytes;
+    memory_.read(memory_.plan().cache_area.offset + round_down(offset, kPageBytes), bytes);
+    std::atomic_ref(page).compare_exchange_strong(known,
+                                                  bytes == decltype(bytes){} ? Page::kBlank : Page::kBacked);
   }
-  return words_.as<uint64_t>(offset);
+  return get(page) == Page::kBacked ? words_.as<uint64_t>(offset) : nullptr;
+}
+
+bool CacheArea::back(Address address) {
+  const uint64_t offset = round_down(offset_of(address), kPageBytes);
+  if (memory_.layout().cache_hints.contains(address) && !memory_.take_spare(kPageBytes)) return false;
+  if (!memory_.allocate_file(memory_.plan().cache_area.offset + offset, kPageBytes)) return false;
+  put(pages_[offset / kPageBytes], Page::kBacked);
+  return true;
 }
 
 Status CacheArea::load(const Call& call, const Range& range, std::span<std::byte> out) {
@@ -110,12 +120,13 @@ void CacheArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& m
   };
   const Status verdict = call.verdict(members_.has(call.caller) && allows(call.caller, cas));
   if (verdict != Status::kOk) return note(verdict, 0);
-  uint64_t* const word = word_at(cas.address);
-  if (word == nullptr) return note(Status::kNoMemory, 0);
+  if (word_at(cas.address) == nullptr && cas.expect == 0 && cas.desired != 0 && !back(cas.address))
+    return note(Status::kNoMemory, 0);
   const SpinGuard guard(lock_of(cas.address));
-  const uint64_t seen = get(*word);
+  uint64_t* const word = word_at(cas.address);
+  const uint64_t seen = word != nullptr ? get(*word) : 0;
   note(seen == cas.expect ? Status::kOk : Status::kMismatch, seen);
-  if (seen == cas.expect) put(*word, cas.desired);
+  if (seen == cas.expect && word != nullptr) put(*word, cas.desired);
 }
 
 }  // namespace tenure::device

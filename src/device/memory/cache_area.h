@@ -1,5 +1,5 @@
 // The pool-wide cache's epochs and hints, and its roll of keepers. A page gets its memory when a member first
-// touches it.
+// changes it.
 #pragma once
 
 #include <mutex>
@@ -25,7 +25,13 @@ class CacheArea {
   void note_restore(Head witness, DeviceTime now);
 
  private:
-  uint64_t* word_at(Address address);  // null if it has no memory and can get none, and so is 0
+  enum class Page : uint8_t { kUnseen, kBlank, kBacked };
+
+  uint64_t offset_of(Address address) const {
+    return raw(address) - raw(memory_.layout().clear_epochs.start);
+  }
+  uint64_t* word_at(Address address);  // null if it may have no memory, and so is 0
+  [[nodiscard]] bool back(Address address);
   bool allows(const Caller& caller, const Cas& cas) const;
   bool offers_to_itself(Head head) const;
   KeeperRoll roll();
@@ -36,7 +42,7 @@ class CacheArea {
   const Gate& gate_;
   const Members& members_;
   const Mapping words_;
-  const SparseArray<bool> backed_;   // by page, as far as this process knows
+  const SparseArray<Page> pages_;
   std::array<SpinLock, 256> locks_;  // so that a CAS's record can come before its effect
   std::once_flag restored_;          // since a restore takes a start
   Mutex enrolling_;                  // for every head's keeper

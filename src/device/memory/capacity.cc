@@ -4,6 +4,15 @@ namespace tenure::device {
 namespace {
 
 constexpr Duration kRestPerBlock = 200ns;  // after a count
+constexpr Duration kRestPerIndex = 5us;
+
+// The last server's figures do not say how high the capacity has been, only whether it spared any block.
+BlockCount promised_by_last_server(const Memory& memory) {
+  const Layout& layout = memory.layout();
+  const Capacity& shown = memory.at(layout.capacity, 0);
+  if (memory.at(layout.backing, 0).budget < shown.of(layout.blocks) * kBlockBytes) return 0;
+  return shown.exceeded != 0 && shown.unwritten == 0 ? layout.blocks : shown.of(layout.blocks);
+}
 
 }  // namespace
 
@@ -16,7 +25,9 @@ CapacityKeeper::CapacityKeeper(Memory& memory, const Lanes& lanes, Census& censu
       data_(data),
       budget_(budget),
       overcommit_(overcommit),
-      enforced_(memory.at(memory.layout().backing, 0).budget) {}
+      enforced_(memory.at(memory.layout().backing, 0).budget) {
+  census_.set_promised(promised_by_last_server(memory));
+}
 
 void CapacityKeeper::set_budget(uint64_t bytes, bool overcommit) {
   budget_ = bytes;
@@ -35,6 +46,7 @@ void CapacityKeeper::tend(DeviceTime now) {
 
   const uint64_t backed = std::min(data_.backing().budget, budget == 0 ? UINT64_MAX : budget);
   set_capacity(overcommit ? memory_.layout().blocks : backed / kBlockBytes);
+  census_.set_promised(overcommit ? 0 : std::max(census_.promised(), census_.capacity()));
   if (now >= next_count_) count_unbacked(now);
 
   enforced_ = std::clamp((census_.capacity() + unbacked_) * kBlockBytes, budget, enforced_);
@@ -55,13 +67,17 @@ void CapacityKeeper::count_unbacked(DeviceTime now) {
   const BlockCount freed = census_.freed_unwritten();
   uint64_t unwritten = 0;
   unbacked_ = 0;
+  next_count_ = now;
   if (census_.is_exceeded()) {
     summaries_.for_each_used_past_capacity([&](Block block) {
       ++unbacked_;
-      unwritten += kBlockBytes - data_.most_written(address_of(block));
+      next_count_ += kRestPerBlock;
+      if (raw(block) < census_.promised()) return;
+      const uint64_t written = data_.written_meanwhile(address_of(block));
+      unwritten += kBlockBytes - written;
+      if (written > kPageBytes) next_count_ += kRestPerIndex;
     });
   }
-  next_count_ = now + static_cast<int64_t>(unbacked_) * kRestPerBlock;
   census_.set_unwritten(unwritten / kBlockBytes, freed);
   census_.set_exceeded(unbacked_ > 0);
   Capacity& shown = memory_.at(memory_.layout().capacity, 0);

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "device/memory/piece.h"
 #include "device/memory/testing.h"
 
 namespace tenure::device {
@@ -40,6 +41,26 @@ TEST_F(CapacityTest, OnlyTheFirstBlocksAreClaimedOrOffered) {
   EXPECT_EQ(pass(manager, alice.offeree(), 8), Status::kMismatch);
   EXPECT_EQ(header().free, 0);
   EXPECT_EQ(fill(0, 8), Status::kOk);
+}
+
+TEST_F(CapacityTest, ABlockThatWasPromisedItsMemoryCountsInFullPastAFallenCapacity) {
+  ASSERT_EQ(claim(alice, 5, 3), Status::kOk);
+  set_budget(4);
+  for (int start = 0; start < 3; ++start, restart()) EXPECT_EQ(header().free, 1);
+  EXPECT_EQ(alice.batch(passing(alice.holder(), 0, 4)).misses().size(), 3);
+  ASSERT_EQ(release(alice, 7), Status::kOk);
+  EXPECT_EQ(claim(alice, 1), Status::kOk);
+}
+
+TEST_F(CapacityTest, ABlockThatWasPromisedNothingCountsAsThePagesThatItHas) {
+  set_budget(8, true);
+  ASSERT_EQ(claim(alice, 100, 256), Status::kOk);
+  for (uint32_t number = 100; number < 356; ++number)
+    ASSERT_EQ(alice.store(block(number), std::string(2 * kPageBytes, 'x')), Status::kOk);
+  restart();
+  EXPECT_EQ(header().free, 7);
+  ASSERT_EQ(release(alice, 100, 100), Status::kOk);
+  EXPECT_EQ(header().free, 7);
 }
 
 TEST_F(CapacityTest, BlocksThatWereGrantedAroundALoweredBudgetCanAllBeWritten) {

@@ -175,6 +175,18 @@ TEST_F(ControlAreaTest, OfferIsClearedByItsPartyAManagerOrItsInbox) {
   }
 }
 
+TEST_F(ControlAreaTest, BodiesTakeOnlySpareMemoryBeyondTheirFirstMebibyte) {
+  device->set_spare_memory(kOfferBodyBytes * 5 / 2);
+  std::vector<Status> stored;
+  for (uint64_t entry = 0; entry < 4; ++entry) {
+    const OfferState writing = OfferState().moved_to(kWriting, giver.holder().bits());
+    ASSERT_EQ(giver.swap(layout.offers.at(entry), 0, writing.bits()), kOk);
+    stored.push_back(
+        giver.store(layout.offer_bodies.at(entry), std::string(kOfferBodyBytes, 'b'), Word(writing.bits())));
+  }
+  EXPECT_EQ(stored, (std::vector{kOk, kOk, kOk, kNoMemory}));
+}
+
 TEST_F(ControlAreaTest, BodyIsWrittenOnlyByThePartyNamedWhileWriting) {
   EXPECT_EQ(write_body(manager, "early"), kDenied);
   ASSERT_EQ(move(giver, kWriting), kOk);

@@ -289,6 +289,16 @@ class Testifying : public LostAnswers {
   Testimony file_;
 };
 
+TEST_F(Testifying, NoOtherLinkOfAWorkerLoadsDataBeforeIt) {
+  ask(worker_);
+  rig_.open(later());
+  Client watch = rig_.connect(Credential{worker_.identity}.for_purpose(Purpose::kWatch).identity);
+  watch.now = now_ + 1min;
+  EXPECT_EQ(watch.load(block(1000), 1).status(), Status::kReplaced);
+  ASSERT_EQ(testify(), Status::kOk);
+  EXPECT_EQ(watch.load(block(1000), 1).status(), Status::kNotOwner);
+}
+
 TEST_F(Testifying, AfterARestartWorkersAndSlotsWaitForItAndLoseNothing) {
   ask(worker_);
   ask(bulk_, false);

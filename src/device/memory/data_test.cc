@@ -250,6 +250,13 @@ TEST_F(CountTest, ServesBeforeItHasCountedAndEndsWithNothingToSpare) {
   EXPECT_TRUE(alice.load(block(2), kBlockBytes).text() == whole);
 }
 
+TEST_F(CountTest, SaysSoForAsLongAsItsFileHasMemoryThatItHasNotCounted) {
+  int steps = 0;
+  for (; device->is_recounting(); ++steps) device->tend_memory(kStart);
+  EXPECT_GT(steps, 1);
+  EXPECT_EQ(file_bytes(), empty + backing().resident);
+}
+
 TEST_F(CountTest, MemoryThatMovesToAnotherBlockDuringTheCountIsNeitherFreedNorFreedTwice) {
   ASSERT_EQ(release(alice, 0, 3), kOk);
   ASSERT_EQ(alice.store(block(3), "again"), kOk);

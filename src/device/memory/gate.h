@@ -32,6 +32,11 @@ class Gate {
   }
   // kFenced unless the identity's incarnation, and a worker's slot, are live.
   GateVerdict check_tenancy(const Identity& identity) const;
+  bool awaits_agent(const Identity& who) const;
+
+  void note_shut_out(DeviceTime now) { put(shut_out_until_, now + 3s); }
+  // Whether a host's silence may be the server's own doing.
+  bool may_have_shut_out(DeviceTime now) const { return now < get(shut_out_until_); }
 
  private:
   static constexpr size_t kPurposes = raw(Purpose::kService) + 1;
@@ -49,12 +54,12 @@ class Gate {
   bool has_lost_answers(const Identity& worker, const Greeting& greeting) const;
   bool has_lost(const Identity& agent, const Testimony& testimony) const;
   bool is_outgrown(Features features) const;
-  bool awaits_agent(const Identity& who) const;
 
   Memory& memory_;
   Lanes& lanes_;
   SparseArray<uint64_t> serials_{kMaxHeads * kParties * kPurposes};
   std::array<Incarnation, kMaxHeads> heard_{};  // for which each head's agent has testified since this start
+  DeviceTime shut_out_until_{};
   alignas(kLineBytes) std::mutex admitting_;
   uint64_t sessions_ = 0;
 };

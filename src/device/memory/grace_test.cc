@@ -30,6 +30,17 @@ TEST(Grace, IsLengthenedByAWorkerAndShortenedOnlyByTheAgent) {
   EXPECT_EQ(after_asking(worker, 24h), kGrace);
 }
 
+TEST(Grace, GoesToEveryHostWhileTheServerCanLetNobodyIn) {
+  Rig rig;
+  rig.attach(0);
+  const Fence silent{Incarnation{1}, 0, Head{0}, FenceCause::kSilence};
+  rig.device->note_shut_out(kStart);
+  rig.manager.now += 2s;
+  EXPECT_EQ(rig.manager.command(Op::kFence, silent), Status::kMismatch);
+  rig.manager.now += 1s;
+  EXPECT_EQ(rig.manager.command(Op::kFence, silent), Status::kOk);
+}
+
 TEST(Grace, GoesToHostsThatHaveNotFollowedAMoveWhenAManagerHas) {
   Rig rig({.server = ServerName{1}});
   rig.answer_start();

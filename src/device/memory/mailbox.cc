@@ -151,7 +151,8 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
     note(call, entry, Status::kMismatch);
     return Status::kOk;
   }
-  const bool is_silent = get(record.beat) == command.beat && get(record.grace_until) <= call.now;
+  const bool is_silent = get(record.beat) == command.beat && get(record.grace_until) <= call.now &&
+                         !gate_.may_have_shut_out(call.now);
   if (command.incarnation != tenancy.number() || (command.cause == FenceCause::kSilence && !is_silent)) {
     return note(call, entry, Status::kMismatch);
   }

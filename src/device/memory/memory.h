@@ -216,10 +216,14 @@ class Memory {
   // The most that an arena which holds so many bytes could hold, with what the file system has left.
   uint64_t room(uint64_t held, bool promised) const;
 
+  // Offers' bodies and hints grow at their users' will, so they get only memory that no block was promised.
+  void set_spare(uint64_t bytes) { spare_ = static_cast<int64_t>(std::min<uint64_t>(bytes, INT64_MAX)); }
+  [[nodiscard]] bool take_spare(int64_t bytes) const { return spare_ >= bytes && (spare_ -= bytes) >= 0; }
+  void read(uint64_t offset, std::span<std::byte> out) const;  // which gives a hole no memory
+
   // For an upgrade from layout 1.
   uint8_t old_contents(Block block) const { return map_.as<uint8_t>(plan_.old_contents)[raw(block)]; }
   std::vector<FileRange> resident_parts_of(FileRange range) const;
-  void read(uint64_t offset, std::span<std::byte> out) const;
 
  private:
   // A region that is an array with an element for each head.
@@ -270,6 +274,7 @@ class Memory {
   Word* table_ = nullptr;
   std::array<StagingRing*, kMaxLanes> rings_{};
   std::mutex backing_;
+  mutable std::atomic<int64_t> spare_ = INT64_MAX;
 };
 
 // The id of the memory in that file, or 0 if there is none.

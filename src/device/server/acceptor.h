@@ -15,10 +15,11 @@ size_t most_callers();
 class Acceptor {
  public:
   using Admitted = std::function<void(Arrival)>;
+  using CanTake = std::function<bool(const Identity&)>;  // false: the caller waits here
 
   // Listens, or throws. `cuts` may be null.
   Acceptor(const ServerOptions& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
-           Count& failures, Admitted admitted);
+           Count& failures, CanTake can_take, Admitted admitted);
   ~Acceptor();
 
   uint16_t port() const;
@@ -57,6 +58,7 @@ class Acceptor {
   const device::Lane lane_;
   const net::Cuts* const cuts_;
   Count& failures_;
+  const CanTake can_take_;
   const Admitted admitted_;
 
   const size_t most_callers_ = most_callers();

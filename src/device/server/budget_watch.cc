@@ -8,6 +8,9 @@
 namespace tenure::server {
 namespace {
 
+// Buffers should fit the margin below a cgroup's limit, and must hold the largest request and its reply.
+constexpr uint64_t kLeastBuffers = uint64_t{3} * kMaxAccessBytes;
+
 // All zeros if there is no such file.
 struct stat status_of(const std::filesystem::path& path) {
   struct stat status {};
@@ -43,6 +46,8 @@ std::vector<LimitedGroup> publish_groups(Pool& pool) {
 
 void BudgetWatch::prepare(PoolOptions& options) {
   options.before_serving = [this](Pool& pool) { tend(pool); };
+  size_t& buffers = options.server.limits.buffer_bytes;
+  buffers = std::min(buffers, std::max(kLeastBuffers, memory_limit(MemoryLimit::kAny) / 64));
   if (options.device.overcommit) return;
   options.device.memory_budget = std::clamp<uint64_t>(device::kept_promise(options.device.memory).budget, 1,
                                                       options.device.memory_budget);
@@ -52,53 +57,72 @@ void BudgetWatch::prepare(PoolOptions& options) {
 uint64_t BudgetWatch::budget(const Pool& pool) const {
   const uint64_t own = memory_budget_for(config_, index_);
   if (config_.devices[index_].memory_budget != 0) return own;
-  uint64_t total = own;
+  const auto usable = [this](unsigned index) {
+    return std::min(memory_budget_for(config_, index), config_.devices[index].blocks * kBlockBytes);
+  };
+  uint64_t total = usable(index_);
   std::vector<device::Sharer> others;
   for (const unsigned index : neighbours_of(config_, index_)) {
     const cluster::DeviceConfig& other = config_.devices[index];
     if (other.memory_budget != 0) continue;
-    others.push_back({memory_budget_for(config_, index), device::kept_promise(other.memory).budget});
+    others.push_back({usable(index), device::kept_promise(other.memory).budget});
     total += others.back().wants;
   }
   return std::min(own, part_of(total, std::move(others), pool.backing().budget));
 }
 
-// With what the file has already.
-uint64_t BudgetWatch::room_for_file(const Pool& pool, std::span<const LimitedGroup> groups) const {
+BudgetWatch::Room BudgetWatch::find_room(const Pool& pool, std::span<const LimitedGroup> groups) const {
   const struct stat own = status_of(pool.memory_file());
-  const auto needs = [](const std::filesystem::path& file, const Backing& backing) {
-    return metadata_in(file, backing) + device::least_room_for(backing.budget);
-  };
-  // Of one limit. `left` is what remains of it, given what the files under it have.
-  const auto part = [&](const auto& is_under_it, const auto& left) {
+  Room room;
+  // `left` is what remains of one limit, given what the files under it have. `kept` remains too, but not for
+  // data.
+  const auto heed = [&](const auto& is_under_it, const auto& left, uint64_t kept) {
     uint64_t shared = bytes_in(own);
+    uint64_t owed = device::yet_to_take(pool.backing());
     std::vector<device::Sharer> others;
     for (const unsigned index : neighbours_of(config_, index_)) {
       const cluster::DeviceConfig& other = config_.devices[index];
       if (!is_under_it(other.memory)) continue;
+      const Backing promise = device::kept_promise(other.memory);
       shared += bytes_in(status_of(other.memory));
+      owed += device::yet_to_take(promise);
       others.push_back({device::most_file_bytes(other.blocks, memory_budget_for(config_, index)),
-                        needs(other.memory, device::kept_promise(other.memory))});
+                        metadata_in(other.memory, promise) + device::least_room_for(promise.budget)});
     }
-    return part_of(shared + left(shared), std::move(others), needs(pool.memory_file(), pool.backing()));
+    const uint64_t remains = left(shared);
+    room.spare = std::min(room.spare, beyond(remains + kept, owed) / (others.size() + 1));
+    const uint64_t needs = metadata_ + device::least_room_for(pool.backing().budget);
+    room.for_file = std::min(room.for_file, part_of(shared + remains, std::move(others), needs));
   };
-  uint64_t room = part([&](const auto& file) { return status_of(file.parent_path()).st_dev == own.st_dev; },
-                       [&](uint64_t) { return pool.room_in_file_system(); });
+  const uint64_t for_data = pool.room_in_file_system(/*all=*/false);
+  heed([&](const auto& file) { return status_of(file.parent_path()).st_dev == own.st_dev; },
+       [&](uint64_t) { return for_data; }, beyond(pool.room_in_file_system(/*all=*/true), for_data));
   for (const LimitedGroup& group : groups) {
-    const auto is_in = [&](const auto& file) {
-      return std::ranges::count(device::kept_cgroups(file), group.id) > 0;
-    };
-    room = std::min(room, part(is_in, [&](uint64_t shared) { return group.left(shared); }));
+    heed([&](const auto& file) { return std::ranges::count(device::kept_cgroups(file), group.id) > 0; },
+         [&](uint64_t shared) { return group.left(shared); }, 0);
   }
   return room;
 }
 
+// Data's memory that is on its way back to the system must not pass for metadata.
+void BudgetWatch::measure_metadata(const Pool& pool) {
+  if (metadata_ != 0 && pool.is_recounting()) return;
+  const uint64_t resident = pool.backing().resident;
+  const uint64_t bytes = bytes_in(status_of(pool.memory_file()));
+  metadata_ = std::max<uint64_t>(beyond(bytes, std::max(resident, pool.backing().resident)), 1);
+}
+
 void BudgetWatch::tend(Pool& pool) {
   const std::vector<LimitedGroup> groups = publish_groups(pool);
-  if (overcommits(config_, index_)) return pool.set_memory_budget(memory_budget_for(config_, index_), true);
-  const uint64_t metadata = metadata_in(pool.memory_file(), pool.backing());
-  const uint64_t room = room_.follow(beyond(room_for_file(pool, groups), metadata));
+  if (overcommits(config_, index_)) {
+    pool.set_spare_memory(UINT64_MAX);
+    return pool.set_memory_budget(memory_budget_for(config_, index_), true);
+  }
+  measure_metadata(pool);
+  const auto [for_file, spare] = find_room(pool, groups);
+  const uint64_t room = room_.follow(beyond(for_file, metadata_));
   pool.set_memory_budget(std::max<uint64_t>(std::min(room, budget(pool)), 1), false);  // 0 would be no limit
+  pool.set_spare_memory(spare);
 }
 
 }  // namespace tenure::server

@@ -20,11 +20,17 @@ class BudgetWatch {
 
  private:
   uint64_t budget(const Pool& pool) const;
-  uint64_t room_for_file(const Pool& pool, std::span<const LimitedGroup> groups) const;
+  struct Room {
+    uint64_t for_file = UINT64_MAX;  // with what the file has already
+    uint64_t spare = UINT64_MAX;     // its part of what would be left if every device's capacity were written
+  };
+  Room find_room(const Pool& pool, std::span<const LimitedGroup> groups) const;
+  void measure_metadata(const Pool& pool);
 
   const unsigned index_;
   cluster::Config config_;
   device::SteadyRoom room_;
+  uint64_t metadata_ = 0;
 };
 
 }  // namespace tenure::server

@@ -69,6 +69,7 @@ class Lane {
   void recall_loans();
   Purpose purpose() const { return purpose_; }
   size_t connections() const { return connections_; }
+  size_t unread_arrivals();
   const Tally& tally() const { return tally_; }
 
  private:

@@ -15,12 +15,15 @@ namespace {
 constexpr device::Lane kAcceptorLane{0};
 constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch", "service"});  // by Purpose
 
+size_t spare_descriptors() { return std::min<size_t>(512, sysconf(_SC_OPEN_MAX) / 8); }
+
 // Leaves descriptors for handshakes and files, so that a manager can always connect.
 size_t most_connections(const Limits& limits) {
-  constexpr size_t kMostForFiles = 512;
-  const size_t descriptors = sysconf(_SC_OPEN_MAX);
-  return std::min(limits.connections,
-                  descriptors - most_callers() - std::min(kMostForFiles, descriptors / 8));
+  return std::min(limits.connections, sysconf(_SC_OPEN_MAX) - most_callers() - spare_descriptors());
+}
+
+Purpose lanes_for(const Identity& who) {
+  return who.purpose == Purpose::kLetters ? Purpose::kBulk : who.purpose;
 }
 
 }  // namespace
@@ -43,10 +46,12 @@ LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
 
 struct Server::Parts {
   explicit Parts(ServerOptions given);
+  bool can_take(const Identity& who);
   void assign(Arrival arrival);
 
   ServerOptions options;
   const std::unique_ptr<const net::Cuts> cuts;
+  const size_t most_unread = spare_descriptors() / 16 + 1;
   Roster roster;
   BufferBudget buffers;
   std::deque<Lane> lanes;  // the watch lane first
@@ -74,12 +79,19 @@ Server::Parts::Parts(ServerOptions given)
   }
 }
 
+// A lane that is stuck, as behind a hung log, closes nothing. So each dial that it was given would keep its
+// descriptors.
+bool Server::Parts::can_take(const Identity& who) {
+  size_t unread = 0;
+  for (Lane& lane : lanes) unread += lane.purpose() == lanes_for(who) ? lane.unread_arrivals() : 0;
+  return unread < most_unread;
+}
+
 void Server::Parts::assign(Arrival arrival) {
   if (arrival.is_stripe && !roster.has_room_for_extra(arrival.session.identity)) return;
   arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.session.features,
                                                   arrival.pipe->socket());
-  const Purpose asked = arrival.session.identity.purpose;
-  const Purpose purpose = asked == Purpose::kLetters ? Purpose::kBulk : asked;
+  const Purpose purpose = lanes_for(arrival.session.identity);
   const auto rank = [&](const Lane& lane) {
     return std::pair(lane.purpose() != purpose || std::ranges::count(kin.transfers, &lane) > 0,
                      lane.connections());
@@ -97,7 +109,8 @@ void Server::set_root_keys(const Key& root, const std::optional<Key>& next) {
 
 void Server::start(Backend& backend) {
   parts_->acceptor.emplace(parts_->options, backend, kAcceptorLane, parts_->cuts.get(),
-                           parts_->failed_handshakes, std::bind_front(&Parts::assign, parts_.get()));
+                           parts_->failed_handshakes, std::bind_front(&Parts::can_take, parts_.get()),
+                           std::bind_front(&Parts::assign, parts_.get()));
   std::map<Purpose, std::vector<Lane*>> by_purpose;
   for (Lane& lane : parts_->lanes) by_purpose[lane.purpose()].push_back(&lane);
   const LaneCounts& counts = parts_->options.lanes;

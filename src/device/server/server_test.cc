@@ -124,6 +124,24 @@ TEST_P(ServerTest, PipelinedFramesOfEverySizeComeBackIntactAndInOrder) {
   EXPECT_EQ(server_->counters().requests[raw(Op::kStore)], 600);
 }
 
+TEST_P(ServerTest, DialsThatWereGivenUpDoNotPileUpBehindAStuckLane) {
+  Channel stuck = channel(watcher(Role::kAgent, 1));
+  stuck.send(Op::kLoad, bytes_of(Order{.block = true}), {}, [](const ReplyView& /*reply*/) {});
+  ASSERT_TRUE(eventually(loop_, [this] { return !backend_.served().empty(); }));
+  int given_up = 0;
+  std::deque<Channel> dials;
+  while (dials.size() < 100) {
+    dials.emplace_back(loop_, server_->endpoint(), credential(watcher(Role::kAgent, 2)))
+        .send(Op::kLoad, bytes_of(Order{}), {}, [&given_up](const ReplyView& /*reply*/) { ++given_up; });
+  }
+  ASSERT_TRUE(eventually(loop_, [&] { return given_up == 100; }));
+  EXPECT_LT(server_->counters().connections[raw(Purpose::kWatch)], 40);
+  EXPECT_TRUE(serves_others());
+  backend_.unblock();
+  EXPECT_EQ(status_with(credential(watcher(Role::kAgent, 2))), Status::kOk);
+  EXPECT_LT(backend_.admissions, 40);
+}
+
 TEST_P(ServerTest, NoWakeUpIsLostAsEitherSideFallsAsleep) {
   Channel client = channel(worker(1));
   std::mt19937 random(1);
