@@ -101,6 +101,17 @@ TEST_P(Scaled, GigabyteClaimsAreGrantedBesideShortRunsInANearlyFullPool) {
   }
 }
 
+// A known issue.
+TEST_P(Scaled, ExpectedToFailGigabyteClaimsAreGrantedInASmallPool) {
+  if (GetParam() == 1) GTEST_SKIP() << "it has only one size";
+  const KindFigures extents =
+      play(bench::load_workload(TENURE_WORKLOADS "/../tests/placement/small-pool.toml"), {})
+          .back()
+          .kinds.back();
+  ASSERT_GT(extents.grants.size(), 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(extents.refused_with_room, extents.grants.size() / 100), "");
+}
+
 TEST_P(Scaled, AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind) {
   bench::Workload workload = load("inserts/overload.toml");
   for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
