@@ -59,8 +59,11 @@ Task<bool> Answerer::catch_up(const Copies& copies) {
     question_.emplace(replicas_);
     read_.reset();
   }
-  for (size_t device = 0; device < copies.size(); ++device)
+  for (size_t device = 0; device < copies.size(); ++device) {
     read_[device] = read_[device] || copies[device].ok();
+    if (copies[device].ok()) list_more_[device] = copies[device].file().managers > own_.managers;
+    if (policy_.removes(device) || copies[device].heads.is_removed()) list_more_.reset(device);
+  }
   obstacle_ = obstacle(copies, question_->answers_in(copies));
   if (!obstacle_.empty()) {
     co_await question_->put(copies);
@@ -85,10 +88,7 @@ std::string Answerer::obstacle(const Copies& copies, const control::Answers& ans
   if (own_.managers < needed_to_read(pool))
     return differs + "; give it the current file, or take managers away one at a time";
   // Half of the managers may have gone back to an old file, and the other half run on.
-  const auto lists_more = [this](const control::Replica& copy) {
-    return copy.file().managers > own_.managers;
-  };
-  if (own_.managers < needed_to_save(pool) && std::ranges::any_of(copies, lists_more))
+  if (own_.managers < needed_to_save(pool) && list_more_.any())
     return differs + "; give every manager and every device the current file";
   ManagerSet heard = answers.listing(own_.managers);
   heard[own_.index] = own_.has_disk || std::ranges::any_of(copies, &control::Replica::has_policy);

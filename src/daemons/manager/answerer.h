@@ -42,6 +42,7 @@ class Answerer {
   control::Policy& policy_;
   std::optional<control::Question> question_;  // while it catches up
   std::bitset<kMaxDevices> read_;              // since it began to
+  std::bitset<kMaxDevices> list_more_;         // managers than this one does, when they were last read
   Instant waits_since_;
   std::string obstacle_;
   std::array<std::optional<Channel>, kMaxDevices> channels_;  // each to one memory

@@ -45,6 +45,9 @@ TEST_F(OldFile, OfOneManagerOfTwoLeavesTheOtherInTheQuorum) {
   start(0);
   pool.pass(3s);
   EXPECT_THAT(managers[0]->problem(), HasSubstr("every device the current file"));
+  pool.down[0] = true;
+  pool.pass(5s);
+  pool.down[0] = false;
   restart(rig);
   EXPECT_EQ(attach_after(1s), Status::kOk);
   managers[1].reset();
