@@ -7,7 +7,6 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 
 | Check | What it could hide | Why it stays | Judged by |
 |---|---|---|---|
-| UBSan traps instead of reporting | On a thread that holds off signals, such as the library's loop or the courier, a trap prints nothing. Tests search only a keeper's log for trouble, so one can die of undefined behaviour unseen | The old flags were not run on the project | Running: in a small program with signals blocked, an overflow gave a report with the old flags and none with the new. The rest by reading |
 | `values-outlive-the-keeper`: a look has 3 s, not 0.3, and the scenario waits up to 120 s for looks | A keeper that is slow to serve after a restart | With 0.3 s back, 1 of 10 runs never judged the rule. None lost a value | Running only the keeper's restart and pause, with seeds 81 and 82. The failed run, of 81, was stalled 47% of the time. It was not traced |
 | `last-blocks-granted`: a kept place is rounded up to 32 blocks, and a retried claim earns one | A false refusal of up to a group more | The old model was not the product's. Since `1b827f52` the log must show a place on that device, but not which | Reading |
 | `Stage.outlast`: four faults last up to four times as long | A late fence, where the product's own waits count as stalls. The run used to fail as never judged | The cause is the excuse for stalls. Shorter faults alone would judge less | Reading |
@@ -45,3 +44,5 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 | `5e6ca271`, `f7a72796`, `51fdb5e1`, `b05a8be5`, and fixtures that moved or follow an interface | As strict | Reading |
 | `57b6c4be`, `f6e05955`: the other upgrade tests | All keep 0.4.0's cases. `test_upgrade_at_the_budget.py` has none for 0.5.0 | Reading |
 | `1c38c8d0`, `bba1a85b`, `aba22e3d`, `c56204b1`, `1d53ff6e`, `1b827f52`, `2b4568bc`, `8b3479dc`, `d1849cd3`, and more errands in `notes_fuzz.cc` | Stricter | Reading |
+
+**UBSan reports again, in place of a trap.** On a thread that holds off signals a trap prints nothing, as a small program showed, so a keeper could have died of undefined behaviour unseen.
