@@ -211,3 +211,11 @@ def test_an_heir_evicts_nothing_for_a_value_that_another_host_has_cleared(config
     cluster.tenure("host", "drain", 0)
     if missing(heir, values):
         pytest.fail("a value that nobody can name has taken a live one's room")
+
+
+def test_a_drains_second_copies_cost_a_third_host_nothing(configure, member, open_cache):
+    cluster = start_members(configure, size="64MiB")
+    leaver, bystander, heir = member(cluster, 0), open_cache(cluster, 1), member(cluster, 2)
+    left, values = fill(leaver, "left", 6, BLOCK), fill(bystander, "own", 26, BLOCK)
+    cluster.tenure("host", "drain", 0)
+    assert not missing(bystander, values) and missing(heir, left) == ["left-0"]

@@ -68,6 +68,10 @@ bool GrantReader::await_device(const Worker& worker, uint64_t era, Duration pati
   return drains.contains(era) && !drains[era];
 }
 
+void GrantReader::set_modest(const Worker& worker, bool modest) {
+  worker.engine_->with_core([modest](worker::WorkerCore& core) { core.room().demand().set_modest(modest); });
+}
+
 void GrantReader::report_drains(const Worker& worker, const DrainReport& report) {
   worker.engine_->prompt([&report](worker::WorkerCore& core) {
     for (const size_t device : worker::members(core.router().answering())) {

@@ -30,6 +30,8 @@ struct GrantReader {
   static void favour(const Worker& worker, std::optional<uint64_t> era);
   // Waits until the device of that era answers promptly. False if it does not, or is being drained.
   static bool await_device(const Worker& worker, uint64_t era, std::chrono::nanoseconds patience);
+  // Meanwhile nobody is asked to make room for the worker's claims.
+  static void set_modest(const Worker& worker, bool modest);
   // To every device that takes it. It does not wait.
   static void report_drains(const Worker& worker, const DrainReport& report);
   // The worker's accepts pass over the offers of other eras, until the next call.

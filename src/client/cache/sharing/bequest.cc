@@ -45,7 +45,10 @@ Bequest::Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> 
       index_(index),
       news_(std::move(news)),
       began_(lines.loop().now()),
-      will_(list_values(index, true), std::bind_front(examine, std::cref(lines), std::cref(index))) {
+      drafted_(std::async([&lines, &index] {
+        return std::make_unique<Will>(list_values(index, true),
+                                      std::bind_front(examine, std::cref(lines), std::cref(index)));
+      })) {
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
     if (head != lines.head()) heirs_[head].ticket = lines.loop().random() | 1;
   }
@@ -55,19 +58,21 @@ void Bequest::step() {
   const Instant now = lines_.loop().now();
   const Duration passed = now - std::exchange(stepped_at_, now);
   if (!next_round_ || lines_.prompt().none()) return;
+  if (!will_ && drafted_.wait_for(0s) == std::future_status::timeout) return;
+  if (!will_) will_ = drafted_.get();
   clock_ += std::min(passed, kLongestStep);
   const bool deals = clock_ >= *next_round_;
   for (auto next = heirs_.begin(); next != heirs_.end();) {
     auto& [head, heir] = *next;
     if (heir.ticket == 0 && deals) {
-      heir.batch = will_.deal(head);
+      heir.batch = will_->deal(head);
       if (!heir.batch.empty()) heir.ticket = lines_.loop().random() | 1;
     }
     if (heir.ticket == 0 || now < heir.next_try || offer(head, heir)) {
       ++next;
       continue;
     }
-    if (heir.listens) will_.give_up_on(head);
+    if (heir.listens) will_->give_up_on(head);
     next = heirs_.erase(next);
   }
   const auto has_batch = [](const Candidate& heir) { return !heir.batch.empty(); };
@@ -77,7 +82,7 @@ void Bequest::step() {
 bool Bequest::offer(Head head, Candidate& heir) {
   if (heir.tries >= (heir.listens ? kMostTries : kMostTriesUnheard)) return false;
   const Instant now = Instant::clock::now();
-  Bytes note = copy_of(bytes_of(OfferTerms(now - began_, will_.lets_heirs_evict())));
+  Bytes note = copy_of(bytes_of(OfferTerms(now - began_, will_->lets_heirs_evict())));
   for (const Will::Value& value : heir.batch) {
     const Duration idle = std::max<Duration>(now - value.used, 0s);
     append(note, bytes_of(Heirloom{value.hash, value.space, value.size, idle}));
@@ -95,26 +100,27 @@ bool Bequest::offer(Head head, Candidate& heir) {
 
 void Bequest::end_round() {
   const bool more_heirs = !std::ranges::all_of(heirs_ | std::views::values, &Candidate::has_answered);
-  const Will::Verdict verdict = will_.end_round(clock_, more_heirs);
+  const Will::Verdict verdict = will_->end_round(clock_, more_heirs);
   next_round_ = verdict.pause ? std::optional(clock_ + *verdict.pause) : std::nullopt;
   std::vector<EntryRef> dropped = verdict.dropped;
   if (verdict.lacks_way) {
     // The private ones will be lost in any case.
     for (const Will::Value& value : list_values(index_, false)) dropped.push_back(value.ref);
-    if (dropped.empty()) will_.make_way();
+    if (dropped.empty()) will_->make_way();
   }
   const MutexLock lock(news_->mutex);
   news_->to_evict.insert(news_->to_evict.end(), dropped.begin(), dropped.end());
-  if (!verdict.pause) news_->outcome = will_.tally();
+  if (!verdict.pause) news_->outcome = will_->tally();
 }
 
 void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
   const auto found = heirs_.find(receipt.from.head);
-  if (found == heirs_.end() || found->second.ticket != receipt.ticket || !next_round_) return;
+  if (found == heirs_.end() || found->second.ticket != receipt.ticket || !next_round_ || !will_) return;
   if (!found->second.has_answered) next_round_ = clock_;
   found->second = {.listens = true, .has_answered = true};
   // So its blocks go back, and the operator sees progress.
-  for (const EntryRef taken : will_.settle(found->first, read_all<Decline>(declines))) index_.withdraw(taken);
+  for (const EntryRef taken : will_->settle(found->first, read_all<Decline>(declines)))
+    index_.withdraw(taken);
   step();
 }
 

@@ -1,6 +1,8 @@
 // A drained host's keeper offers its shared values to the other members, in letters, as its Will says.
 #pragma once
 
+#include <future>
+
 #include "client/cache/index.h"
 #include "client/cache/sharing/lines.h"
 #include "client/cache/sharing/will.h"
@@ -47,7 +49,8 @@ class Bequest {
   const Index& index_;
   const std::shared_ptr<BequestNews> news_;
   const Instant began_;
-  Will will_;
+  std::future<std::unique_ptr<Will>> drafted_;  // on another thread, since this one must go on answering
+  std::unique_ptr<Will> will_;
   std::map<Head, Candidate> heirs_;
   Instant stepped_at_ = began_;
   Duration clock_{};                         // it stands while no device answers, or this process is paused
