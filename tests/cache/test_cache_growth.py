@@ -5,8 +5,8 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from faults import paused
 from harness import BLOCK, wait_until
+from keepers import keeper_paused
 from sharing import start_members
 
 PAGE = bytes(BLOCK)
@@ -35,10 +35,10 @@ def test_a_full_cache_evicts_nothing_once_its_keeper_has_a_new_device(configure,
     cluster = start_members(configure, hosts=1, size="8MiB", transport="tcp")
     cache = open_cache(cluster)
     assert all(cache.set_many(dict.fromkeys("abcd", PAGE)))
-    with paused(cluster.agents[0]):  # so that the keeper can dial as soon as it hears
+    with keeper_paused(cache):  # so that it can claim there as soon as it hears
         cluster.tenure("device", "add", "--size", "64MiB", check=False)
         cluster.device_daemon(1).start()
-        wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
+        cluster.connect().claim(1, wait=True, timeout=60).release()
     port = int(cluster.config["device"][1]["address"].rpartition(":")[2])
     keeper = cache.stats().keeper_pid
 
@@ -51,7 +51,8 @@ def test_a_full_cache_evicts_nothing_once_its_keeper_has_a_new_device(configure,
             os.path.basename(os.path.realpath(fd)) in sockets for fd in os.scandir(f"/proc/{keeper}/fd")
         )
 
-    wait_until(has_dialled)
+    # A dial is the earliest sign that it has heard, but it may not dial until it claims.
+    wait_until(lambda: has_dialled() or cache.stats().capacity > 4 * BLOCK)
     assert cache.set("e", PAGE) and all(cache.exists_many([*"abcd"]))
 
 
