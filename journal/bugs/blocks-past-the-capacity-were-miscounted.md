@@ -14,3 +14,4 @@ A restarted device works that mark out from the last server's figures. If both k
 
 **Tests.** `CapacityTest.ABlockThatWasPromisedItsMemoryCountsInFullPastAFallenCapacity` and `ABlockThatWasPromisedNothingCountsAsThePagesThatItHas`.
 `BlocksThatWereGrantedAroundALoweredBudgetCanAllBeWritten` demanded the wrong grant. It now takes its first blocks under overcommit.
+The simulation's witness had the old rule too. That was missed at first, and failed 1.6% of seeds.

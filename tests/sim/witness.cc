@@ -389,7 +389,7 @@ uint64_t Witness::value_at(Address address) const {
   return values_.contains(address) ? values_.at(address) : 0;
 }
 
-// A block past the capacity may take a free one's place, if it has been written.
+// A block past the capacity may take a free one's place, if it has been written or promised its memory.
 BlockCount Witness::room(bool contiguous, Time since) const {
   BlockCount longest = 0;
   BlockCount free = 0;
@@ -399,8 +399,10 @@ BlockCount Witness::room(bool contiguous, Time since) const {
     longest = std::max(longest, run);
   }
   const Time counted = std::min(since, scheduler_.now()) - kRecount;
-  for (const Cell& cell : std::span(table_).subspan(capacity)) {
-    if (free > 0 && (cell.written || (cell.serial != 0 && cell.changed >= counted))) --free;
+  for (BlockCount block = capacity; block < table_.size(); ++block) {
+    const Cell& cell = table_[block];
+    const bool has_memory = cell.written || (block < promised && !cell.word.is_free());
+    if (free > 0 && (has_memory || (cell.serial != 0 && cell.changed >= counted))) --free;
   }
   return contiguous ? std::min(longest, free) : free;
 }

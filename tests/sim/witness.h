@@ -85,7 +85,8 @@ class Witness {
   // A live incarnation began, or a block became its own.
   std::function<void(Head, Gain)> on_gain;
   BlockCount capacity = 0;
-  bool removed = false;  // from the pool
+  BlockCount promised = 0;  // the highest that it has been without overcommit
+  bool removed = false;     // from the pool
 
  private:
   struct Promise {
