@@ -1,5 +1,6 @@
 #include "control/pool/sweep.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/pool/testing.h"
@@ -42,6 +43,21 @@ class SweepTest : public testing::TestWithParam<bool> {
   Channel manager = channel_of(rig.manager);
 };
 INSTANTIATE_TEST_SUITE_P(, SweepTest, testing::Bool(), testing::PrintToStringParamName());
+
+// A known issue, which failed two starved soaks. A sweep takes its turns among all others, and reads every
+// segment that is in use, however little the host held.
+TEST_P(SweepTest, ExpectedToFailOneBlockIsFreeInTenSecondsThoughEachTurnTakesThree) {
+  claim_in_every_segment(rig.worker(1), 0);
+  const device::Client victim = rig.worker(0);
+  ASSERT_EQ(rig.claim(victim, rig.layout.blocks - 1), Status::kOk);
+  Channel patient(pool, pool.sites[0].endpoint, {rig.manager.identity()}, 1min);
+  ASSERT_TRUE(pool.run(read_heads(patient, rig.layout)).ok());
+  rig.fence(victim);
+  pool.spacing = 3s;
+  const Task<Swept> sweeping = sweep(patient);
+  pool.pass(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.record(0).stale, 0), "");
+}
 
 TEST_P(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 600), Status::kOk);
