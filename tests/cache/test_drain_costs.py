@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+import pytest
+
 from faults import paused
 from harness import BLOCK, wait_until, watch
 from keepers import LARGE, READERS, freeze, index_of, keeper_paused
@@ -113,3 +115,18 @@ def test_a_get_outlasts_any_number_of_moves(configure, open_cache):
             user.pause()
     user.resume()
     assert user.finish()
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a cache cannot tell why it is asked for blocks", raises=pytest.fail.Exception)
+def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
+    with only_on_device_0(cluster):
+        fill(moving := open_cache(cluster), 4)
+    with keeper_paused(moving):
+        cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
+        fill(other := open_cache(cluster, 1), 16)
+    said = sum(cluster.json("device", "drain", 0)["cache"].values())
+    wait_until(lambda: other.stats().evictions)
+    if said < 20 - moving.stats().values - other.stats().values:
+        pytest.fail("the drain cost more than it said")

@@ -1,6 +1,7 @@
 // Bequests to real stores, with a seed choosing who acts next, and what fails.
 #include "client/cache/sharing/will.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -155,34 +156,50 @@ TEST(Will, EndsThoughOthersTakeEveryBlockThatItFrees) {
   EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size());
 }
 
-TEST(Will, LosesLittleInAFullPoolWhateverTheOrderOfUse) {
+struct Survival {
+  uint64_t before = 0;
+  uint64_t passed_on = 0;
+  uint64_t kept = 0;
+};
+
+Survival drain_full_pool(uint64_t size) {
   constexpr BlockCount kBlocks = 512;
-  for (const uint64_t size : {240'000, 658'432, 3'271'557}) {
-    SCOPED_TRACE(size);
-    Drain drain(size);
-    TestHeir& heir = drain.heirs.emplace_back();
-    heir.supply.share = kBlocks + 1;
-    heir.supply.most_granted = 1;
-    std::vector<Will::Value> values(kBlocks * kBlockBytes / size);
-    std::map<BlockId, int> pieces;
-    for (uint64_t place = 0; Will::Value & value : values) {
-      value = drain.new_value(1);
-      value.size = size;
-      for (const uint64_t end = place + size; place < end; place += value.pieces.back().length()) {
-        const auto block = static_cast<BlockId>(place / kBlockBytes);
-        value.pieces.emplace_back(block, place % kBlockBytes,
-                                  std::min(end - place, kBlockBytes - place % kBlockBytes));
-        ++pieces[block];
-      }
+  Drain drain(size);
+  TestHeir& heir = drain.heirs.emplace_back();
+  heir.supply.share = kBlocks + 1;
+  heir.supply.most_granted = 1;
+  std::vector<Will::Value> values(kBlocks * kBlockBytes / size);
+  std::map<BlockId, int> pieces;
+  for (uint64_t place = 0; Will::Value & value : values) {
+    value = drain.new_value(1);
+    value.size = size;
+    for (const uint64_t end = place + size; place < end; place += value.pieces.back().length()) {
+      const auto block = static_cast<BlockId>(place / kBlockBytes);
+      value.pieces.emplace_back(block, place % kBlockBytes,
+                                std::min(end - place, kBlockBytes - place % kBlockBytes));
+      ++pieces[block];
     }
-    drain.on_leaving = [&](EntryRef value) {
-      for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces)
-        heir.supply.most_granted += --pieces[piece.block()] == 0 ? 1 : 0;
-    };
-    Will will(values, is_readable);
-    drain.run(will);
-    EXPECT_GE(heir.store->values(), values.size() * 15 / 16);
   }
+  drain.on_leaving = [&](EntryRef value) {
+    for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces)
+      heir.supply.most_granted += --pieces[piece.block()] == 0 ? 1 : 0;
+  };
+  Will will(values, is_readable);
+  drain.run(will);
+  return {values.size(), will.tally().passed_on, heir.store->values()};
+}
+
+TEST(Will, LosesLittleInAFullPoolWhateverTheOrderOfUse) {
+  for (const uint64_t size : {240'000, 658'432, 3'271'557}) {
+    const Survival values = drain_full_pool(size);
+    EXPECT_GE(values.kept, values.before * 15 / 16) << size;
+  }
+}
+
+// A known issue. A hot value that makes way evicts a colder one that was passed on.
+TEST(Will, ExpectedToFailCountsOnlyWhatHeirsKeepInAFullPool) {
+  const Survival values = drain_full_pool(3'271'557);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(values.kept, values.passed_on), "");
 }
 
 TEST(Store, EvictsWholeBlocksOfSmallValuesForALargeHeirloom) {
