@@ -6,7 +6,6 @@ import shutil
 import pytest
 from test_memory_budget import claim_all, device_of
 
-import tenure
 from faults import small_disk
 from harness import BLOCK, wait_until
 from sharing import start_sharing
