@@ -9,6 +9,7 @@
 
 **Fix.** A block below the highest capacity since the last overcommit counts in full. Any other counts as its pages, and its index is held as in a recount.
 A restarted device works that mark out from the last server's figures. If both kinds are held then, it takes the present capacity for it.
+**That is open:** a model that tested the fix saw writes fail so. The memory should keep the mark. `CapacityTest.ExpectedToFailARestartTellsPromisedBlocksFromOvercommittedOnes` shows it.
 
 **Cost.** After a fall, nothing is granted until what is held fits, so one insert may evict many.
 

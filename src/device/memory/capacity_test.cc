@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -50,6 +51,18 @@ TEST_F(CapacityTest, ABlockThatWasPromisedItsMemoryCountsInFullPastAFallenCapaci
   EXPECT_EQ(alice.batch(passing(alice.holder(), 0, 4)).misses().size(), 3);
   ASSERT_EQ(release(alice, 7), Status::kOk);
   EXPECT_EQ(claim(alice, 1), Status::kOk);
+}
+
+// A known issue. The memory does not keep how high the capacity has been.
+TEST_F(CapacityTest, ExpectedToFailARestartTellsPromisedBlocksFromOvercommittedOnes) {
+  set_budget(8, true);
+  ASSERT_EQ(claim(alice, 100), Status::kOk);
+  set_budget(8);
+  ASSERT_EQ(claim(alice, 5, 3), Status::kOk);
+  set_budget(4);
+  ASSERT_EQ(header().free, 1);
+  restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(header().free, 1), "");
 }
 
 TEST_F(CapacityTest, ABlockThatWasPromisedNothingCountsAsThePagesThatItHas) {
