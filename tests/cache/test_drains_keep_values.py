@@ -219,3 +219,17 @@ def test_a_drains_second_copies_cost_a_third_host_nothing(configure, member, ope
     left, values = fill(leaver, "left", 6, BLOCK), fill(bystander, "own", 26, BLOCK)
     cluster.tenure("host", "drain", 0)
     assert not missing(bystander, values) and missing(heir, left) == ["left-0"]
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="an heir takes any absent device for room", raises=pytest.fail.Exception)
+def test_a_full_pools_drain_makes_way_beside_a_drained_device_that_is_off(configure, member):
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    cluster.tenure("device", "drain", 1)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    fill(leaver, "key", 8, BLOCK)
+    with dead(cluster.devices[1]):
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: leaver.stats().values == 0, 180)
+    if heir.stats().values < 4:
+        pytest.fail("it dropped values for which its own blocks were the room")
