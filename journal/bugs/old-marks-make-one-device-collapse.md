@@ -4,7 +4,7 @@
 - **How it showed.** A refusal's p99.9 was 58 round trips, against a limit of 30. The slow ones spent their time on one device. For about 2 s such a device got up to five times the others' CASes, and fewer releases.
 - **Cause.** Marks from before the device filled stand for up to 2 s. The marked blocks kept its free count near the point at which claims give a device up, so claims that had given up the others came there.
   Each looked only among the few unmarked blocks, so they chose the same ones. That is inferred from the duration and from the cure.
-- **Fix.** Where under 1/256 is free and most of that is marked, a worker that has just missed looks among all free blocks.
+- **Fix.** Where under 1/256 is free and most of that is marked, a worker on a slow link that has just missed looks among all free blocks.
   A lesser cause is mended too: each claim that had given up the other devices probed the congested one.
 - **Cost.** A worker whose marked block is taken misses once.
 - **Test.** That long test.
@@ -25,4 +25,7 @@ The change to steady demand was suspected first, but by reading, a worker goes b
 | **That, but only after a miss** | 14 | | 13 |
 
 The second row would have passed the test by luck. The last but one failed `APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare`, with 155 ms against 50.
-That test's outcome depends on its seed: at an eighth of the size, four of eight seeds pass the limit without this fix and five with it, and the others take 99 to 401 ms. **That collapse is not traced.**
+The last, on quick links too, raised a take's p99 in `TakesWithALongTailOfSizesSeldomWaitAndThenForOneRoundTrip` to 307 µs against a limit of 300, and to 312 µs
+when kept to links over 0.5 ms, which a first look can take. That may be chance, since no other seeds were played. It is now kept to links over 2 ms.
+
+The calm pool's outcome depends on its seed: at an eighth of the size, four of eight seeds pass the limit without the last rule and five with it, and the others take 99 to 401 ms. **That collapse is not traced.**
