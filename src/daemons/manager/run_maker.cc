@@ -118,9 +118,7 @@ void RunMaker::note_waiters(const PoolUse& pool) {
     for (const WorkerUse& worker : host.workers) {
       const Party party = party_of(host, worker);
       if (const std::optional<unsigned> slowness = slowness_of(worker)) slowness_[party] = *slowness;
-      if (!worker.record.lacks_a_run()) continue;
-      note(party, worker.record.claim, host.lacks);
-      waited_at_ = runtime_.now();
+      if (worker.record.lacks_a_run()) note(party, worker.record.claim, host.lacks);
     }
   }
 }
@@ -269,19 +267,29 @@ Task<> RunMaker::take_wish(size_t device, BlockCount blocks) {
   control::ManagerPort& port = replicas_.ports()[device];
   const bool taken = co_await offers::take_wish(port.reader, port.layout, blocks);
   if (taken && blocks <= kMaxClaimBlocks) {
-    wishes_[device] = blocks;
-    wish_until_ = runtime_.now() + kWishLasts;
+    wishes_[{device, blocks}] = wish_until_ = runtime_.now() + kWishLasts;
   }
   co_await sleep(runtime_, kBetweenWishes);
 }
 
 Task<> RunMaker::serve_wish() {
   // Each try of a run that waits leaves a wish too.
-  if (runtime_.now() >= wish_until_ || runtime_.now() < waited_at_ + kFiguresLast) wishes_.clear();
+  if (place_ && place_->clearing.party != kSpare) waited_at_ = runtime_.now();
+  if (runtime_.now() < waited_at_ + kFiguresLast) wishes_.clear();
+  std::erase_if(wishes_, [this](const auto& wish) {
+    // No place is kept that has the waiter's own blocks, so one that listens may need its wish.
+    const auto is_its_own = [&](const auto& waiter) {
+      const auto slowness = slowness_.find(waiter.first);
+      return waiter.first != kSpare && waiter.second.blocks == wish.first.second &&
+             (slowness == slowness_.end() || slowness->second != kListener);
+    };
+    return runtime_.now() >= wish.second || std::ranges::any_of(waiters_, is_its_own);
+  });
   if (!wished_place_ && !wishes_.empty() && runtime_.now() >= wish_rests_until_) {
     wish_rests_until_ = runtime_.now() + kRest;
-    const std::map<size_t, BlockCount> wishes = wishes_;
-    for (const auto& [device, blocks] : wishes) {
+    const auto wishes = wishes_;
+    for (const auto& wish : wishes) {
+      const auto [device, blocks] = wish.first;
       if (!vacating_.may_begin(blocks)) continue;
       control::ManagerPort& port = replicas_.ports()[device];
       const RunTerms terms{blocks, slowness_};

@@ -4,7 +4,7 @@
 // Caches that do not listen empty a place only as they turn over. So while no run waits, a large pool of such
 // caches keeps a spare place ready, and the next run is given that.
 //
-// A run that was refused and does not wait leaves only a wish on the device. While no run waits, a place is
+// A run that was refused and does not wait leaves only a wish on the device. While no run has one, a place is
 // chosen and asked for in the same way for that, but is not kept.
 #pragma once
 
@@ -69,9 +69,9 @@ class RunMaker {
   Slowness slowness_;
   Vacating vacating_{runtime_};
   std::optional<Place> place_;
-  Party last_ = 0;                       // whose turn it was
-  Instant waited_at_ = Instant::min();   // when a run was last seen to wait
-  std::map<size_t, BlockCount> wishes_;  // by device
+  Party last_ = 0;                                           // whose turn it was
+  Instant waited_at_ = Instant::min();                       // when a place was last kept for a run
+  std::map<std::pair<size_t, BlockCount>, Instant> wishes_;  // by device and size, until when
   Instant wish_until_ = Instant::min();
   Instant wish_rests_until_ = Instant::min();
   std::optional<Place> wished_place_;

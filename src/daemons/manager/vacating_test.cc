@@ -53,7 +53,27 @@ TEST_P(HopelessRun, CostsEverFewerPlacesOfAListenerThatKeepsSomeOfEach) {
   EXPECT_GE(cache.blocks(), before - 3 * kSegmentBlocks / 2);
 }
 
+TEST_P(HopelessRun, DoesNotKeepAShorterOneFromItsPlace) {
+  other.core.claim({.blocks = kSegmentBlocks, .contiguous = true, .wait = GetParam()}, 10s,
+                   [](const Result<worker::Handle>&) {});
+  pool.pass(2500ms);
+  TestHost asker(pool, 3);
+  const ClaimRequest shorter{.blocks = 320, .contiguous = true};
+  ASSERT_FALSE(asker.claim(shorter));
+  pool.pass(3s);
+  EXPECT_TRUE(asker.claim(shorter));
+}
+
 INSTANTIATE_TEST_SUITE_P(Waits, HopelessRun, testing::Bool());
+
+TEST(Vacating, AListenerIsAskedToMakeRoomForItsOwnWaitingRun) {
+  ManagedPool pool(1, 2 * kSegmentBlocks);
+  TestHost host(pool, 0);
+  ASSERT_TRUE(host.claim({2 * kSegmentBlocks}));
+  host.release_if([](PoolBlock block) { return block % 8 != 0; });
+  host.listen();
+  EXPECT_TRUE(host.claim({.blocks = kSegmentBlocks, .contiguous = true, .wait = true}, 3s));
+}
 
 TEST(Vacating, RequestsToDefragmentGiveWayToAnOperators) {
   control::TestPool pool;
