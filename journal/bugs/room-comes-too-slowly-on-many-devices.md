@@ -25,3 +25,8 @@ A first form went by a flag that half of the records lack, and left out workers 
 
 **Open: 618.** Its 64 devices each hold one or two claims of 252 blocks, so a third of the pool is crumbs. Shares are of the whole pool, so the first host is within its own, and the newcomer bears all of that loss: it has 4,788 blocks beside 12,600.
 Taking crumbs off the capacity would change every share, and they depend on whose claim is meant. `WaterLevelTest.ExpectedToFailTwoHostsShareTheLossToCrumbs` shows it.
+
+## Still open
+
+Seed 100 failed again at `4af3174f`: a cache's sibling had 2,624 blocks and was due 3,024. It passes at `052b32f6`, though nothing was mended for it, and it was not traced.
+There, seed 372 is the one failure among the first 600 with `--many-devices --only-full-pool`: the late host has 5,538 blocks, and is due 5,782.
