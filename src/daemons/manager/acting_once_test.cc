@@ -103,26 +103,23 @@ TEST_F(ActingOnce, AFenceThatAnotherBringsToASlowDeviceIsNotRepeatedThere) {
 // The end of a drain writes back the quota that it has read.
 TEST_F(ActingOnce, TheEndOfADrainUndoesNoCompleteQuota) {
   begin(3);
-  const auto hold_up = [this](int trips, Duration delay) {
-    pool.pass(trips * control::TestPool::kRoundTrip);
-    pool.lag.fill(delay);
-    pool.pass(control::TestPool::kRoundTrip);
-    pool.lag = {};
-  };
   const Address quota = rig.layout.policy.at(raw(kHead)) + offsetof(PolicyRecord, quota);
   bool is_first = true;
-  for (int trips = 0; is_first; trips += 5) {
+  for (uint64_t requests = 1; is_first; ++requests) {
     ASSERT_TRUE(run(&control::Operator::set_quota, kHead, 100).complete() && unban().complete());
     const Setting before = record().quota;
     // As a command would write it that had reserved its counter by now.
     const Setting lower(disks[0].policy.highest_counter(), raw(kOperator), 4 + 1);
     control::Operator slow(pool, pool.sites, {});
     Task<control::ChangeOutcome> ending = slow.set_drained(kHead, false);
-    hold_up(trips, 100ms);
+    while (slow.port(kFirst).reader.requests_sent() < requests) pool.pass(control::TestPool::kRoundTrip);
+    pool.lag.fill(100ms);
+    pool.pass(control::TestPool::kRoundTrip);
+    pool.lag = {};
     is_first = record().quota == before;
     if (is_first) rig.manager.swap(quota, before.bits(), lower.bits());
     pool.run(std::move(ending));
-    EXPECT_EQ(control::HeadPolicy{.quota = record().quota}.limit(), is_first ? 4 : 100) << trips;
+    EXPECT_EQ(control::HeadPolicy{.quota = record().quota}.limit(), is_first ? 4 : 100) << requests;
   }
 }
 
