@@ -46,3 +46,5 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 | `1c38c8d0`, `bba1a85b`, `aba22e3d`, `c56204b1`, `1d53ff6e`, `1b827f52`, `2b4568bc`, `8b3479dc`, `d1849cd3`, and more errands in `notes_fuzz.cc` | Stricter | Reading |
 
 **UBSan reports again, in place of a trap.** On a thread that holds off signals a trap prints nothing, as a small program showed, so a keeper could have died of undefined behaviour unseen.
+
+**Changed after this review.** `880cb756` (the simulation's witness follows the new rule for promised blocks) and `cce3812a` (another sign that a keeper has heard of a device) were read by a model that did not write them, and accepted. The first allows fewer free blocks, as the fix requires. `61962592` and `a09908d9` have had no second reader. None was run with its old bug put back.

@@ -102,7 +102,7 @@ class Fuzzer : public Rig {
       if (op == Op::kCas) add(cas());
       if (op == Op::kTestify) {
         add(Testimony{.tenancy = {Epoch{number()}, static_cast<Standing>(small(3))},
-                      .slot = number(),
+                      .slot = static_cast<uint32_t>(number()),
                       .channels = {{{.answers = number()}}}});
       }
     }
