@@ -200,7 +200,9 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
   if (ours || obstacle_in(header) == Status::kOk) attachment.site = site_;
-  attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
+  attachment.served |=
+      attachment.device == look.device &&
+      (has_had_turn(look.record, attachment) || (unseated_ && look.record.tenancy.number() > *unseated_));
   if (!context_.commit(next)) co_return Look{kUnsaved};
   const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();
   if (!has_rival) context_.rivals.erase(index_);
@@ -235,6 +237,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
       co_await commands_for(look.device, request->expect.number() + 1).call(Op::kAttach, bytes_of(*request));
   // The attach would have fenced its predecessor, which is gone even if this one must wait for a sweep.
   if (answer.status == Status::kUnswept && look.record.tenancy.is_live()) {
+    unseated_ = look.record.tenancy.number();
     const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
                       FenceCause::kReattached};
     co_await channel.call(Op::kFence, bytes_of(fence));

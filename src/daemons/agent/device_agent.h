@@ -46,7 +46,8 @@ class DeviceAgent {
   std::unique_ptr<Channel> commands_;  // of the incarnation to come, whose keeper takes it over
   std::unique_ptr<IncarnationKeeper> keeper_;
   bool is_astray_ = false;
-  bool has_attached_ = false;  // in this run of the agent
+  std::optional<Incarnation> unseated_;  // by a fence in place of an attach, which was this agent's turn
+  bool has_attached_ = false;            // in this run of the agent
   struct {
     Tenancy<Incarnation> tenancy;
     uint64_t beat = 0;
