@@ -16,3 +16,5 @@ The name of a fifth is in no record that could be read.
 **Why two.** With one, no two threads would ever run at once. With three or more, the batches' 20,000 s would take over half an hour. On two cores of its own a batch under TSan takes about as long as it did on 32 shared ones, 35 s.
 
 **The cost.** Half as many batches run at once. Daemons size their threads by their cores, so most tests now meet fewer of them. A seed fixes the holds' lengths and order, but not what a thread is doing then.
+
+**Two cores were too few for 64 devices under TSan.** Their manager took 53 s to catch up, and the test missed its 60. Tests with dozens of daemons now get as many cores as those that compile, with their limits unchanged. Whether 0.5.0 starts sooner on two cores was not measured.

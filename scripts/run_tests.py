@@ -126,8 +126,8 @@ def plan(options: argparse.Namespace, cores: int) -> tuple[list[Job], list[Job]]
         jobs += [Job(share, partial(run_ctest, flavor)) for flavor in options.flavors]
     if options.only == "unit":
         return jobs, []
-    jobs += deal(options, "compiles-", "compiles", share, sys.maxsize)
-    jobs += deal(options, "", "not compiles and not quiet", BATCH_CORES, BATCH)
+    jobs += deal(options, "heavy-", "heavy", share, sys.maxsize)
+    jobs += deal(options, "", "not heavy and not quiet", BATCH_CORES, BATCH)
     return jobs, deal(options, "quiet-", "quiet", QUIET_CORES, 1)
 
 

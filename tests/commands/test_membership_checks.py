@@ -352,6 +352,7 @@ def test_an_interrupted_add_on_a_used_head_can_be_repeated(start_rack):
 
 
 @pytest.mark.release_only
+@pytest.mark.heavy
 def test_up_starts_a_pool_whose_file_lacks_a_removal_so_that_it_can_be_finished(configure):
     cluster = configure(devices=2, hosts=32).up()  # a few could all attach before they hear of the removal
     file = cluster.dir / "cluster.toml"

@@ -36,7 +36,7 @@ def test_32_workers_of_the_last_head_reach_the_last_block_of_128_tib(configure, 
     load.finish_unharmed()
 
 
-@pytest.mark.parametrize("devices", [16, 64])
+@pytest.mark.parametrize("devices", [16, pytest.param(64, marks=pytest.mark.heavy)])
 def test_many_devices_are_one_pool(configure, transport, devices):
     cluster = configure(transport=transport, devices=devices, size=f"{devices}GiB")
     for index in range(devices):

@@ -45,7 +45,7 @@ def users_machine(folder):
     return {"PATH": f"{folder / 'bin'}:{os.environ['PATH']}", "PKG_CONFIG_LIBDIR": str(folder)}
 
 
-@pytest.mark.compiles
+@pytest.mark.heavy
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)
 def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp_path):
@@ -79,7 +79,7 @@ def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp
     assert "Found 1 error" in findings
 
 
-@pytest.mark.compiles
+@pytest.mark.heavy
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)
 def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_path):
