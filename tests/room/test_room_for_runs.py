@@ -107,10 +107,14 @@ def test_a_large_pool_keeps_a_run_ready_for_when_its_cache_would_be_too_slow(con
         with contextlib.suppress(tenure.Refused):
             held[place] = worker.claim(64, evict=victim)
 
+    def has_left_a_segment():
+        return len({block // 512 for claim in filter(None, held) for block in claim.blocks}) < 256
+
     def is_ready_after_a_turnover():
         for place in range(len(held)):
             replace(place)
-        return 512 <= cluster.status()["free"] < 576
+        # The count is the same while one claim still reaches into the place.
+        return 512 <= cluster.status()["free"] < 576 and has_left_a_segment()
 
     for place in range(len(held)):
         replace(place)
