@@ -23,9 +23,7 @@ py::object try_take(BoundReserve& self, const FastCall& call) {
 py::object take(BoundReserve& self, const FastCall& call) {
   auto [blocks, timeout, evict] = call.match(2, {"blocks", "timeout", "evict"});
   const uint64_t size = to_size(blocks);
-  const double seconds = timeout ? PyFloat_AsDouble(timeout.ptr()) : kDefaultSeconds;
-  if (seconds == -1 && PyErr_Occurred() != nullptr) throw py::error_already_set();
-  const Timeout limit = timeout ? to_timeout(seconds) : kDefaultTimeout;
+  const Timeout limit = timeout ? to_timeout(from_python<double>(timeout, "timeout")) : kDefaultTimeout;
   if (!evict) evict = Py_None;
   if (py::object taken = take_in_hand(self, size, evict); !taken.is_none()) return taken;
   return to_object(claim_blocks(self.worker, {size}, limit, evict));

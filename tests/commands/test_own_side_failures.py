@@ -90,6 +90,7 @@ NEEDED = {
     "connect": 42,
     "setsockopt": 54,
     "statx": 332,
+    "getrandom": 318,
 }
 
 
@@ -117,10 +118,10 @@ for _ in range(50):
 
 @pytest.mark.release_only
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the calls' numbers are those of x86-64")
-@pytest.mark.xfail(reason="these failures go unhandled", raises=AssertionError)
-@pytest.mark.parametrize(("program", "call"), [(REFUSING, 318), (DROPPING, 18)], ids=["getrandom", "pwrite"])
-def test_a_refused_system_call_does_no_silent_harm(one_cluster, program, call):
-    assert python(program, one_cluster.dir, call, errno.EPERM).returncode == 0
+def test_no_permit_is_issued_that_a_drop_could_not_end(one_cluster):
+    pwrite = 18
+    said = python(DROPPING, one_cluster.dir, pwrite, errno.EPERM).stderr
+    assert re.search("Unavailable: cannot issue a permit.*Operation not permitted", said), said
 
 
 @pytest.mark.release_only

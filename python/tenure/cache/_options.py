@@ -36,7 +36,8 @@ def size(name: str, given: Any) -> int:
 def seconds(name: str, given: Any) -> float:
     with contextlib.suppress(TypeError, ValueError, OverflowError):
         with_unit = isinstance(given, str) and _native.parse_duration(given)
-        if 0 < (time := with_unit or float(given)) < math.inf and not isinstance(given, bool):
+        is_no_count = type(given).__name__ in ("bool", "timedelta64")  # though `float` takes them
+        if 0 < (time := with_unit or float(given)) < math.inf and not is_no_count:
             return time
     raise _refusal(name, 'a positive number of seconds, or a time like "500ms"', given)
 

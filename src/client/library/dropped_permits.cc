@@ -1,6 +1,7 @@
 #include "client/library/dropped_permits.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -25,6 +26,7 @@ off_t place_of(uint64_t block) { return static_cast<off_t>(block * sizeof(uint64
 }  // namespace
 
 void DroppedPermits::use(Fd file) {
+  refusal_ = pwrite(file.get(), "", 0, 0) == 0 ? 0 : errno;
   if (file_) return void(dup3(file.get(), file_.get(), O_CLOEXEC));  // other threads may be using that number
   file_ = std::move(file);
   fd_ = file_.get();
@@ -32,6 +34,11 @@ void DroppedPermits::use(Fd file) {
 
 Permit DroppedPermits::issue(Holding& holding, size_t index) const {
   const Permit permit = permit_for(holding, holding.entries[index]);
+  if (const int refusal = refusal_) {
+    unavailable(fmt::format("cannot issue a permit, since a drop could not end it: pwrite: {}",
+                            std::generic_category().message(refusal)))
+        .raise();
+  }
   auto before = Holding::Permits::kNone;
   holding.permits.compare_exchange_strong(before, Holding::Permits::kIssued);
   const bool held = before != Holding::Permits::kEnded && !holding.let_go;

@@ -35,6 +35,7 @@ class DroppedPermits {
 
   Fd file_;
   std::atomic<int> fd_ = -1;
+  std::atomic<int> refusal_ = 0;  // a sandbox's error for any write to the file
 };
 
 }  // namespace tenure::library

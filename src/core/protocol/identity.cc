@@ -1,8 +1,10 @@
 #include "core/protocol/identity.h"
 
 #include <sodium.h>
+#include <unistd.h>
 
 #include "core/base/bytes.h"
+#include "core/base/system.h"
 
 namespace tenure {
 namespace {
@@ -28,7 +30,7 @@ bool is_in_range(const Identity& who) {
 
 Key random_key() {
   Key key;
-  randombytes_buf(key.data(), key.size());
+  checked(getentropy(key.data(), key.size()), "cannot get random bytes");  // libsodium would abort
   return key;
 }
 
