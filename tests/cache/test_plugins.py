@@ -67,6 +67,25 @@ def test_lmcache_sets_finds_gets_and_deletes(connector):
     assert bytes(targets[2]) == bytes(644 * KIB)
 
 
+def test_lmcache_is_refused_if_its_keys_ignore_adapters(one_cluster, monkeypatch, tmp_path):
+    options = {"namespace": "rev-1", "directory": one_cluster.dir, "head": 0, "timeout": 20}
+    (engine := tmp_path / "lmcache/integration/vllm").mkdir(parents=True)
+    (engine / "utils.py").write_text("")
+    monkeypatch.setitem(sys.modules, "lmcache", SimpleNamespace(__path__=[tmp_path / "lmcache"]))
+    with pytest.raises(ValueError, match="no_adapters"):
+        Connector(**options)
+    Connector(no_adapters="true", **options).close()
+    (engine / "utils.py").write_text('TAG = "lmcache.tag.lora"')
+    Connector(**options).close()
+
+
+def test_lmcache_keeps_keys_apart_that_differ_only_in_their_tags(connector):
+    for model in ("model", "m" * 2000):
+        keys = [f"{model}@00000000@0@9f2c{tags}" for tags in ("@@x1-YQ", "@@x1-Yg", "")]
+        assert complete(connector, connector.submit_batch_set(keys[:1], [view(b"page")]))[0]
+        assert complete(connector, connector.submit_batch_exists(keys)) == (True, [True, False, False])
+
+
 def test_lmcache_keeps_what_it_has_looked_up(one_cluster):
     connector = Connector(namespace="rev-1", directory=one_cluster.dir, head=0, timeout=20, capacity=2 * MIB)
     for key in "abcd":
@@ -514,12 +533,27 @@ def test_sglang_groups_a_prompts_kv_with_its_other_pools(make_hybrid, groups):
     assert groups == [(1, 0), (2, 1), (1, 2), (1, 0), (3, 0)]
 
 
-@pytest.mark.xfail(reason="a stage's keys name its own layers", raises=pytest.fail.Exception)
+def about_stage(rank):
+    return SimpleNamespace(extra_info={"pp_rank": rank})
+
+
 def test_sglang_answers_a_lookup_for_the_pipeline_stage_that_it_names(make_storage):
-    first, second = (make_storage(interface_v1=1, pp_rank=rank, pp_size=2) for rank in range(2))
-    assert all(first.batch_set_v1(["a", "b"], range(8)) + second.batch_set_v1(["a"], range(4)))
-    if first.batch_exists(["a", "b"], SimpleNamespace(extra_info={"pp_rank": 1})) != 1:
-        pytest.fail("it answered for its own stage")
+    pools = [HostPool(), HostPool()]
+    pools[1].start_layer = 7
+    first, second = (make_storage(pools[rank], interface_v1=1, pp_rank=rank, pp_size=2) for rank in range(2))
+    assert all(first.batch_set_v1(["a", "b"], range(8)))
+    assert first.batch_exists(["a", "b"], about_stage(1)) == 0
+    assert all(second.batch_set_v1(["a"], range(4)))
+    assert [first.batch_exists(["a", "b"], about_stage(rank)) for rank in range(2)] == [2, 1]
+    assert first.batch_exists_v2(["a", "b"], [], about_stage(1)).kv_hit_pages == 1
+
+
+def test_sglang_still_prefetches_where_a_stage_has_another_hosts_private_cache(make_storage, monkeypatch):
+    arguments = SimpleNamespace(get_server_args=lambda: SimpleNamespace(nnodes=2))
+    monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", arguments)
+    first = make_storage(interface_v1=1, pp_size=2)
+    assert all(first.batch_set_v1(["a"], range(4)))
+    assert first.batch_exists(["a", "b"], about_stage(1)) == 1
 
 
 def test_vllm_groups_a_prompts_batches(make_tier, groups):

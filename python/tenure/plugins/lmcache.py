@@ -7,12 +7,14 @@ import hashlib
 import itertools
 import os
 import re
+import sys
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from tenure._native import MAX_CACHE_KEY_BYTES
-from tenure.cache import Key
+from tenure.cache import Key, _options
 from tenure.plugins import (
     Threads,
     cache_options,
@@ -36,10 +38,21 @@ class Connector:
     """`options` are those of `Cache`. A batch's buffers are in use until its completion is ready."""
 
     def __init__(
-        self, num_workers: int | str | None = None, namespace: str | None = None, **options: Any
+        self,
+        num_workers: int | str | None = None,
+        namespace: str | None = None,
+        no_adapters: bool | str | None = None,
+        **options: Any,
     ) -> None:
-        check_names(options, ["num_workers"], "adapter_params")
+        check_names(options, ["num_workers", "no_adapters"], "adapter_params")
         weights, threads = weights_namespace(namespace, "adapter_params"), thread_count(num_workers)
+        has_none = no_adapters is not None and _options.flag("no_adapters", no_adapters)
+        if not has_none and _keys_ignore_adapters():
+            raise ValueError(
+                "this LMCache's keys ignore LoRA adapters, so their requests would get each other's KV: "
+                'upgrade LMCache to 0.5.8 or later, or if no request has one, add "no_adapters": true to '
+                "adapter_params"
+            )
         self._cache = PromptCache(_tokens_of, namespace=weights, **cache_options(options))
         self._threads = Threads(threads, "tenure-lmcache")
         self._ids = itertools.count(1)
@@ -124,6 +137,13 @@ class Connector:
         with self._lock:
             self._ready.append((future_id, *outcome))
             _os.eventfd_write(self._bell, 1)
+
+
+def _keys_ignore_adapters() -> bool:
+    """LMCache's part in the engine tags them. It is read and not imported, since it may need vLLM."""
+    folders = getattr(sys.modules.get("lmcache"), "__path__", [])
+    sources = [file.read_bytes() for folder in folders for file in Path(folder).glob("integration/vllm/*.py")]
+    return bool(sources) and not any(b"lmcache.tag.lora" in source for source in sources)
 
 
 def _short(key: Key) -> Key:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import importlib
+import os
 import sys
 import threading
 import time
@@ -27,6 +28,7 @@ from tenure.plugins import (
     weights_namespace,
 )
 from tenure.plugins.prompts import REMEMBERED, PromptCache
+from tenure.plugins.stages import Stages
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
@@ -36,7 +38,7 @@ _LONGEST_GUESS = 4 * _FULL_BATCH  # pages
 _CLEAR_WITHIN = 10.0  # seconds, which outlast a device's restart
 _PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
-_CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
+_CONFIG_FIELDS = ("pp_size", "attn_cp_rank", "attn_cp_size")
 _SERVER_DEFAULTS = {
     "json_model_override_args": "{}",
     "dtype": "auto",
@@ -79,17 +81,24 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         # SGLang reads this once its backend exists. It spares each page a copy through a tensor.
         extra["interface_v1"] = int(direct)
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
-        model = (namespace, storage_config.model_name, describe(storage_config, *_CONFIG_FIELDS))
+        model, sizes = (namespace, storage_config.model_name), describe(storage_config, *_CONFIG_FIELDS)
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
         server = unusual(_server_args(), **_SERVER_DEFAULTS)
-        self._layout = digest(*model, *server, direct, rank, tokens_alone, version_of("sglang"))
+        rest = (*server, direct, rank, tokens_alone, version_of("sglang"))
+        self._layout_of: Callable[[object], str] = lambda stage: digest(*model, [str(stage), *sizes], *rest)
+        self._stage = getattr(storage_config, "pp_rank", None)
         self._cache = PromptCache(lambda key: key[_PREFIX:], namespace=namespace, **cache_options(extra))
+        self._stages = Stages(self._cache)
+        is_shared = _options.flag("shared", given.get("shared", False))
+        self._sees_all_stages = is_shared or getattr(_server_args(), "nnodes", 1) == 1
         # An SGLang that lacks that interface passes tensors, whatever the option says.
         self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
         self._latest = threading.local()  # with which pages the thread's latest stores ended
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
+        self._prefixes: dict[str, str] = {}  # by pool; how its keys begin
+        self._pipeline = ""  # what all stages' formats have in common
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         """Takes one host pool, or a `HostPoolGroup`, which says nothing of its members' types itself."""
@@ -160,7 +169,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self, keys: list[str], values: Any = None, target_locations: Any = None, target_sizes: Any = None
     ) -> bool:
         pages = [value.contiguous() for value in values]  # kept until the stores are over
-        return all(self._cache.store(self._keys(_KV, keys), [*map(_memory_of, pages)]))
+        stored = self._cache.store(self._keys(_KV, keys), [*map(_memory_of, pages)])
+        self._announce_stage()
+        return all(stored)
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -220,10 +231,27 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
             describe(pool, *_POOL_FIELDS),
             (self._config.tp_rank, self._config.tp_size) if divided else None,
         )
+        self._prefixes[name] = self._layout_of(self._stage) + self._formats[name]
         self._pools[name] = pool
+        if name == _KV:
+            partition = os.environ.get("SGLANG_PP_LAYER_PARTITION")
+            self._pipeline = digest(sorted(types), describe(pool, "layout", "page_size"), partition)
+
+    def _announce_stage(self) -> None:
+        if self._stage:
+            self._stages.announce(self._layout_of(self._stage) + self._pipeline, self._prefixes)
+
+    def _prefixes_for(self, extra_info: Any) -> dict[str, str]:
+        """A pipeline's first stage also asks about the others."""
+        stage = (getattr(extra_info, "extra_info", None) or {}).get("pp_rank")
+        if stage in (None, self._stage):
+            return self._prefixes
+        # Another host's private cache is out of sight, and likeliest to have what this one has.
+        unknown = {} if self._sees_all_stages else self._prefixes
+        return self._stages.look_up(self._layout_of(stage) + self._pipeline) or unknown
 
     def _keys(self, name: str, keys: list[str]) -> list[str]:
-        return [self._layout + self._formats[name] + key for key in keys]
+        return [self._prefixes[name] + key for key in keys]
 
     def _in_prompt(
         self, how: Callable[..., list[bool]], name: str, keys: list[str], extra_info: Any, *pages: object
@@ -232,18 +260,21 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         for its later batches. Those of a transfer all come with the same empty list. Without that sign, as in
         a lookup, a call after a full batch of its kind is only guessed to continue it, and not for long.
         """
-        own = self._keys(name, keys)
+        prefixes = self._prefixes if pages else self._prefixes_for(extra_info)
+        if (start := prefixes.get(name)) is None:
+            return [False] * len(keys)
+        own = [start + key for key in keys]
         prefix = getattr(extra_info, "prefix_keys", None)
-        last_how, last_prefix, so_far = vars(self._unfinished).pop(name, (None, None, []))
+        last_how, last_prefix, so_far = vars(self._unfinished).pop(start, (None, None, []))
         longest = REMEMBERED if prefix is not None and prefix is last_prefix else _LONGEST_GUESS
         continues = how == last_how and len(so_far) < longest
-        before = self._keys(name, prefix) if prefix else so_far if continues else []
+        before = [start + key for key in prefix] if prefix else so_far if continues else []
         done = how(own, *pages, before)
-        if len(self._pools) > 1:  # a page needs its parts in all of them
+        if len(prefixes) > 1:  # a page needs its parts in all of them
             tail_first = (key[_PREFIX:] for key in reversed(before + own))
-            self._cache.touch_many(self._keys(pool, [key])[0] for key in tail_first for pool in self._pools)
+            self._cache.touch_many(pool + key for key in tail_first for pool in prefixes.values())
         if not prefix and len(keys) == _FULL_BATCH and all(done):
-            vars(self._unfinished)[name] = how, prefix, before + own
+            vars(self._unfinished)[start] = how, prefix, before + own
         return done
 
     def _store_other(self, keys: list[str], pages: list[Buffer], before: list[str]) -> list[bool]:
@@ -258,8 +289,6 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return self._cache.store(keys, pages, before, beside=end if is_new else "")
 
     def _find(self, name: str, keys: list[str], extra_info: Any = None) -> list[bool]:
-        if name not in self._pools:
-            return [False] * len(keys)
         return self._in_prompt(self._cache.find, name, keys, extra_info)
 
     def _leading_pages(self, keys: list[str], extra_info: Any) -> int:
@@ -270,7 +299,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
     ) -> list[bool]:
         try:
             pages = _pages(self._pools[name], indices, len(keys))
-            return self._in_prompt(how, name, keys, extra_info, pages)
+            moved = self._in_prompt(how, name, keys, extra_info, pages)
+            self._announce_stage()
+            return moved
         except Exception:  # it would end SGLang's storage thread, which is never started again
             log.exception('cannot move pages of the host pool "%s"', name)
             return [False] * len(keys)
