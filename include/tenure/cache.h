@@ -25,8 +25,9 @@ struct CacheOptions {
   std::optional<uint64_t> capacity;
   Timeout timeout = std::chrono::seconds(1);  // for any one answer
 
-  // What to run if the host has no keeper. It is given `--on-demand --socket PATH`. A process's caches share
-  // one slot on their host, and the command of the one that took it.
+  // What to run if the host has no keeper. It is given `--on-demand --socket PATH`. With the default, the
+  // agent is asked to run it first. A process's caches share one slot on their host, and the command of the
+  // one that took it.
   std::vector<std::string> keeper_command = {"tenure", "cache"};
   // Hears, on any thread, why the cache is out of reach. Destroying the Cache waits for it.
   std::function<void(const std::string&)> warn;

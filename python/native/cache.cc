@@ -10,6 +10,7 @@
 
 #include "binding.h"
 #include "client/cache/keeper.h"
+#include "client/cache/keeper_start.h"
 #include "core/base/duration.h"
 #include "core/config/config.h"
 #include "core/config/size.h"
@@ -74,8 +75,7 @@ Batch<ValueBuffers<Byte>> to_buffers(const py::list& objects, size_t keys) {
 }
 
 SharedCache open(const OptionalPath& directory, py::handle head, const OptionalPath& socket,
-                 py::handle name_space, py::handle capacity, double timeout, bool shared,
-                 std::vector<std::string> keeper_command) {
+                 py::handle name_space, py::handle capacity, double timeout, bool shared) {
   const ConnectOptions place = locating(directory, head, socket);
   CacheOptions options{
       .socket = place.socket,
@@ -83,7 +83,7 @@ SharedCache open(const OptionalPath& directory, py::handle head, const OptionalP
       .head = place.head,
       .name_space = to_key(name_space, "namespace"),
       .timeout = to_timeout(timeout),
-      .keeper_command = std::move(keeper_command),
+      .keeper_command = cache::usual_keeper_command(),
       .warn = [](const std::string& text) { delete last_warning.exchange(new std::string(text)); },
       .interrupted = GilReleased::interrupted,
       .shared = shared};
@@ -217,7 +217,7 @@ py::object stats(Cache& self) {
 void bind_cache(Module& module) {
   Class(py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls."))
       .def_new(open, "directory"_a, "head"_a, "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a,
-               "shared"_a, "keeper_command"_a)
+               "shared"_a)
       .def("set_many", set_many)
       .def("get", get)
       .def("get_many", get_many)
@@ -238,6 +238,10 @@ void bind_cache(Module& module) {
         return time ? std::optional(time->count()) : std::nullopt;
       },
       "text"_a, "In seconds, or None.");
+  module.def(
+      "set_keeper_command",
+      [](std::vector<std::string> command) { cache::usual_keeper_command() = std::move(command); },
+      "command"_a, "What to run where the agent cannot start a keeper. For before any cache is opened.");
   module.def(
       "run_keeper",
       [](const OptionalPath& directory, py::handle head, const OptionalPath& socket, bool on_demand) {

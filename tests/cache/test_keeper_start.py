@@ -1,12 +1,23 @@
-"""The first user starts a keeper from wherever Python and the package lie."""
+"""The agent starts a keeper for the first user. Where it cannot, that user does."""
 
 import os
+import shutil
 import sys
+from pathlib import Path
 
-from harness import BUILD, run
+import pytest
+
+from harness import BUILD, TENURE, run
+from releases import PREVIOUS, build
+
+PR_SET_CHILD_SUBREAPER = 36
 
 
-def test_a_keeper_starts_from_paths_with_an_equals_sign_and_a_colon(one_cluster, open_cache, tmp_path):
+def test_a_keeper_starts_from_paths_with_an_equals_sign_and_a_colon(configure, open_cache, tmp_path):
+    one_cluster = configure(hosts=1)
+    one_cluster.agents[0].argv[0] = agents_program = shutil.copy(TENURE, str(tmp_path / "tenure"))
+    one_cluster.start()
+    Path(agents_program).unlink()
     (odd := tmp_path / "lr=0.1:b").mkdir()
     (odd / "python3").symlink_to(sys.executable)
     (odd / "tenure").symlink_to(BUILD / "python/tenure")
@@ -19,3 +30,24 @@ assert Cache({str(one_cluster.dir)!r}, 0, timeout=20).set("key", b"value")
 """
     run(odd / "python3", "-c", program, env=os.environ)  # with any sanitizer
     assert open_cache(one_cluster).get("key") == b"value"
+
+
+def test_a_keeper_does_not_depend_on_the_container_of_the_user_that_needed_it(one_cluster, open_cache):
+    """A container's first process adopts its orphans, as a subreaper does, and they end with it."""
+    user = one_cluster.spawn_worker(0)
+    pid = user.execute(f"""
+import ctypes, os, tenure.cache
+ctypes.CDLL(None).prctl({PR_SET_CHILD_SUBREAPER}, 1, 0, 0, 0)
+cache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20)
+result = os.getpid()
+""")
+    keeper = open_cache(one_cluster).stats().keeper_pid
+    assert f"PPid:\t{pid}\n" not in Path(f"/proc/{keeper}/status").read_text()
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_the_user_starts_a_keeper_beside_an_agent_of_the_last_release(configure, open_cache):
+    cluster = configure(hosts=1)
+    cluster.agents[0].argv[0] = build(PREVIOUS) / "bin" / "tenure"
+    assert open_cache(cluster.start()).set("key", b"value")

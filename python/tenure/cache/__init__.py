@@ -7,6 +7,7 @@ with tenure.cache.Cache(namespace="llama-70b") as cache:
 
 from __future__ import annotations
 
+import os
 import sys
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -20,12 +21,12 @@ __all__ = ["Cache", "Stats"]
 
 Key = str | bytes
 
-# A wheel has no `tenure` program, so this very package runs the keeper.
+# A wheel has no `tenure` program, so this very package runs the keeper where the agent cannot.
 _IMPORT_PATH = Path(__file__).absolute().parents[2]
 _RUN = """import runpy, sys
 sys.path.insert(0, sys.argv.pop(1))
 runpy.run_module("tenure.cache", run_name="__main__")"""
-_KEEPER_COMMAND = [sys.executable, "-P", "-c", _RUN, str(_IMPORT_PATH)]
+_native.set_keeper_command([*map(os.fsencode, [sys.executable or "", "-P", "-c", _RUN, str(_IMPORT_PATH)])])
 
 
 class Stats(NamedTuple):
@@ -74,7 +75,6 @@ class Cache:
             None if capacity is None else _options.size("capacity", capacity),
             _options.seconds("timeout", timeout),
             _options.flag("shared", shared),
-            _KEEPER_COMMAND,
         )
         self._shared_memory: list[memoryview] = []
 

@@ -1,4 +1,4 @@
-"""Runs a host's cache keeper, as `tenure cache` does. The first user of the cache starts one if none runs."""
+"""Runs a host's cache keeper, as `tenure cache` does. If none runs, one is started for the first user."""
 
 import argparse
 import signal

@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include "client/cache/call.h"
+#include "client/cache/keeper_start.h"
 #include "core/net/socket.h"
 
 namespace tenure::cache {
@@ -152,8 +153,8 @@ void HostAccess::watch() {
 void HostAccess::connect(Duration timeout, Duration patience) {
   try {
     agent_socket_.check_folder();
-    std::unique_ptr<KeeperLink> link = KeeperLink::starting(agent_socket_.path, keeper_command_,
-                                                            std::min(kStartTimeout, patience), interrupted_);
+    std::unique_ptr<KeeperLink> link =
+        reach_keeper(agent_socket_.path, keeper_command_, std::min(kStartTimeout, patience), interrupted_);
     if (view().worker == nullptr) {
       auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_.path,
                                                               .name = kCacheUserName,

@@ -5,9 +5,6 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <thread>
-
-#include "core/config/process.h"
 #include "core/net/socket.h"
 
 namespace tenure::cache {
@@ -15,19 +12,7 @@ namespace {
 
 using Path = std::filesystem::path;
 
-// A keeper does not start while the last one is still ending.
-constexpr Duration kStartAgainAfter = 1s;
 constexpr Duration kPollFor = 100us;  // the keeper usually answers sooner than a sleeping thread can be woken
-
-// The process ends as soon as the keeper that it starts has detached, or has found another.
-cluster::Child start_keeper(const std::vector<std::string>& command, const Path& log) try {
-  return cluster::Child(command,
-                        {.output = log, .own_session = true, .die_with_parent = false, .output_mode = 0666});
-} catch (const std::system_error& error) {
-  throw NoKeeper(
-      fmt::format("no keeper runs, and `{}` cannot start one ({}): run `tenure cache` as a service",
-                  command[0], error.code().message()));
-}
 
 }  // namespace
 
@@ -43,28 +28,6 @@ KeeperLink::KeeperLink(const Path& agent_socket) {
     if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::connection_refused)
       throw;
     throw NoKeeper(error.what());
-  }
-}
-
-std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
-                                                 Duration timeout, const Interrupted& interrupted) {
-  claim_keeper_stem(agent_socket);
-  const Path log = keeper_file(agent_socket, "log");
-  const Instant deadline = Instant::clock::now() + timeout;
-  Instant started{};
-  command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
-  for (std::optional<cluster::Child> starter;; std::this_thread::sleep_for(10ms)) {
-    try {
-      return std::make_unique<KeeperLink>(agent_socket);
-    } catch (const NoKeeper&) {
-      if (!starter || (starter->poll() == 0 && Instant::clock::now() > started + kStartAgainAfter)) {
-        starter = start_keeper(command, log);
-        started = Instant::clock::now();
-      }
-      if (starter->poll().value_or(0) != 0 || Instant::clock::now() > deadline || interrupted()) {
-        throw NoKeeper("the keeper did not start: see " + log.string());
-      }
-    }
   }
 }
 

@@ -27,11 +27,6 @@ class KeeperLink {
  public:
   // Throws NoKeeper if none listens.
   explicit KeeperLink(const std::filesystem::path& agent_socket);
-  // Runs `command` first if none listens. Several users may do so at once: a lock lets one of their keepers
-  // stay.
-  static std::unique_ptr<KeeperLink> starting(const std::filesystem::path& agent_socket,
-                                              std::vector<std::string> command, Duration timeout,
-                                              const Interrupted& interrupted);
 
   // The reply, which holds one or more of T.
   template <typename T>

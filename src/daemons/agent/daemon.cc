@@ -322,6 +322,9 @@ void Daemon::handle(Peer& peer, Letter& letter) {
     const auto& topic = fields.at("topic").get_ref<const std::string&>();
     if (topic.size() > kMostTopicBytes) return refuse(peer.socket, "the agent knows no such topic", true);
     peer.query = answer(peer, topic).in_background();
+  } else if (letter.type == "keeper") {
+    post(peer.socket, "starting", {{"failed", keeper_starter_.has_failed()}});
+    keeper_starter_.start();
   }
 }
 

@@ -10,6 +10,7 @@
 #include "daemons/agent/agent.h"
 #include "daemons/agent/answerer.h"
 #include "daemons/agent/cache_watch.h"
+#include "daemons/agent/keeper_starter.h"
 #include "daemons/agent/pacemaker.h"
 #include "daemons/agent/run_folder.h"
 
@@ -80,6 +81,7 @@ class Daemon : private AgentEnvironment {
   const std::filesystem::path socket_;
   RunFolder folder_;
   CacheWatch cache_{socket_};
+  KeeperStarter keeper_starter_{loop_, socket_};
   Fd listener_;
   std::unique_ptr<net::Loop::Watch> listening_;
   Runtime::Timer listen_again_;

@@ -1,0 +1,20 @@
+// Runs a cache's keeper on demand.
+#pragma once
+
+#include "core/config/keeper_file.h"
+#include "core/config/process.h"
+
+namespace tenure {
+
+// The child ends as soon as the keeper that it starts has detached, or has found another.
+inline cluster::Child start_keeper(std::vector<std::string> command,
+                                   const std::filesystem::path& agent_socket) {
+  claim_keeper_stem(agent_socket);
+  command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
+  return cluster::Child(command, {.output = keeper_file(agent_socket, "log"),
+                                  .own_session = true,
+                                  .die_with_parent = false,
+                                  .output_mode = 0666});
+}
+
+}  // namespace tenure
