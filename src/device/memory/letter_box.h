@@ -46,6 +46,7 @@ class LetterBox {
   // Under the post office's lock.
   std::optional<BoxNumber> number_;  // while it listens
   std::list<Waiting> waiting_;
+  std::map<Head, size_t> waiting_from_;
   std::map<uint64_t, Waiting*> sent_;  // by number, those whose end it has yet to be told
   std::vector<uint64_t> ended_;
   DeviceTime moved_at_{};

@@ -115,12 +115,15 @@ Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now
   LetterBox& to = *found->second;
   record.after = owner_of(Caller::of(to.session_.identity));
   const size_t cost = sizeof(Waiting) + payload.size();
-  size_t& spent = bytes_from_[raw(sender.head)];
+  const size_t& spent = bytes_from_[raw(sender.head)];
   if (spent + cost > kMostBytesEach) end_stalled_letters_of(sender.head, now);
-  if (std::max(to.waiting_.size(), from->ended_.size()) >= kMostWaiting || spent + cost > kMostBytesEach)
+  const bool is_modest = bytes_between_[{sender.head, letter.to.head}] < kModestBytes;
+  if (std::max(to.waiting_from_[sender.head], from->ended_.size()) >= kMostWaiting ||
+      spent + cost > (is_modest ? 2 : 1) * kMostBytesEach) {
     return Status::kNoMemory;
+  }
 
-  spent += cost;
+  ++to.waiting_from_[sender.head];
   if (to.waiting_.empty()) to.moved_at_ = now;
   payload = payload.subspan(sizeof letter);
   Waiting& waiting =
@@ -128,8 +131,8 @@ Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now
                                        .label = {.ticket = letter.ticket, .from = sender},
                                        .number = letter.number,
                                        .note = copy_of(payload.first(letter.note_bytes)),
-                                       .ranges = read_all<Range>(payload.subspan(letter.note_bytes)),
-                                       .cost = cost});
+                                       .ranges = read_all<Range>(payload.subspan(letter.note_bytes))});
+  set_cost(to, waiting, cost);
   std::ranges::reverse(waiting.ranges);
   for (const Range& range : waiting.ranges) waiting.label.bytes_to_come += range.length;
   record.length = waiting.label.bytes_to_come;
@@ -242,10 +245,17 @@ void PostOffice::end_stalled_letters_of(Head sender, DeviceTime now) {
       cut(*letter);
       letter->note = Bytes();
       letter->ranges = std::vector<Range>();
-      bytes_from_[raw(sender)] -= std::exchange(letter->cost, sizeof(Waiting)) - sizeof(Waiting);
+      set_cost(*box, *letter, sizeof(Waiting));
     }
     note_news(*box);
   }
+}
+
+void PostOffice::set_cost(const LetterBox& box, Waiting& letter, size_t cost) {
+  const Head sender = letter.label.from.head;
+  for (size_t* sum : {&bytes_from_[raw(sender)], &bytes_between_[{sender, box.session_.identity.head}]})
+    *sum = *sum - letter.cost + cost;
+  letter.cost = cost;
 }
 
 void PostOffice::stop_listening(LetterBox& box) {
@@ -266,7 +276,8 @@ void PostOffice::end_waiting(LetterBox& box) {
 
 void PostOffice::remove(LetterBox& box, Place letter) {
   cut(*letter);
-  bytes_from_[raw(letter->sender.identity.head)] -= letter->cost;
+  set_cost(box, *letter, 0);
+  --box.waiting_from_[letter->label.from.head];
   box.waiting_.erase(letter);
 }
 

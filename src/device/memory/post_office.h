@@ -18,9 +18,11 @@ namespace tenure::device {
 
 class PostOffice {
  public:
-  static constexpr size_t kMostWaiting = 4096;       // letters for one box
+  static constexpr size_t kMostWaiting = 4096;       // of one host's letters, for one box
   static constexpr size_t kMostBytesEach = 8 << 20;  // in the notes and ranges of one host's waiting letters
-  static constexpr Duration kStalledAfter = 50ms;    // in which a receiver has taken nothing
+  // It may take twice that for hosts that have less than this waiting, or a slow one would use it all up.
+  static constexpr size_t kModestBytes = kMostBytesEach / 8;
+  static constexpr Duration kStalledAfter = 50ms;  // in which a receiver has taken nothing
 
   PostOffice(Lanes& lanes, Staging& staging, const Gate& gate, const Members& members, Table& table,
              Latency& latency, CacheArea& cache_area)
@@ -58,6 +60,7 @@ class PostOffice {
 
   LetterBox* box_of(const Session& session) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end_stalled_letters_of(Head sender, DeviceTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void set_cost(const LetterBox& box, Waiting& letter, size_t cost) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void stop_listening(LetterBox& box) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end_waiting(LetterBox& box) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void remove(LetterBox& box, Place letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -77,6 +80,7 @@ class PostOffice {
   std::map<uint64_t, LetterBox*> by_session_ ABSL_GUARDED_BY(mutex_);
   std::map<BoxAddress, LetterBox*> listening_ ABSL_GUARDED_BY(mutex_);
   std::array<size_t, kMaxHeads> bytes_from_ ABSL_GUARDED_BY(mutex_){};
+  std::map<std::pair<Head, Head>, size_t> bytes_between_ ABSL_GUARDED_BY(mutex_);
   std::array<DeviceTime, kMaxHeads> searched_at_ ABSL_GUARDED_BY(mutex_){};  // for each one's stalled letters
 };
 

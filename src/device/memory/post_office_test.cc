@@ -1,6 +1,5 @@
 #include "device/memory/post_office.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "device/memory/testing_letters.h"
@@ -163,10 +162,15 @@ TEST_F(Letters, ToAStalledReceiverGiveWayWhenTheSendersAllowanceIsSpent) {
   EXPECT_EQ(parts(bob_), "C");
 }
 
-// A known issue. A box has one queue for all senders.
-TEST_F(Letters, ExpectedToFailOneMembersFloodOfAsksLeavesRoomForAnothers) {
+TEST_F(Letters, OneMembersFloodOfAsksLeavesRoomForAnothers) {
   while (ann_.post(kBobs, "") == kOk) continue;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(bob_.post(kBobs, ""), kOk), "");
+  EXPECT_EQ(bob_.post(kBobs, ""), kOk);
+}
+
+TEST_F(Letters, ThatOneMemberIsSlowToReadLeaveRoomForThoseToAnother) {
+  const std::string note(kMostNoteBytes, 'n');
+  while (ann_.post(kBobs, note) == kOk) continue;
+  EXPECT_EQ(ann_.post(kAnns, note), kOk);
 }
 
 TEST_F(Letters, NothingIsReadOnceTheSenderHasHeardOfTheEnd) {

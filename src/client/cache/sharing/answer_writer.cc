@@ -1,7 +1,12 @@
 #include "client/cache/sharing/answer_writer.h"
 
+#include "client/worker/device_set.h"
+
 namespace tenure::cache {
 namespace {
+
+using worker::DeviceSet;
+using worker::members;
 
 constexpr int kAttempts = 3;
 
@@ -15,12 +20,16 @@ class AnswerWriter {
     for (uint32_t at = 0; at < keys.size(); ++at) {
       AnswerPart part{.key = at, .finding = Finding::kEnclosed};
       std::optional<Finding> finding;
-      size_t via = via_;
+      DeviceSet holding = DeviceSet().set(via_);
       for (int attempts = 0; attempts < kAttempts && !finding; ++attempts)
-        finding = answer(keys[at], part, via);
+        finding = answer(keys[at], part, holding);
       if (ask_.errand == Errand::kErase && (inherited || index_.header().bequeaths != 0)) finding.reset();
       part.finding = finding.value_or(Finding::kOutOfReach);
-      if (part.length == 0) letter_through(via).parts.push_back(part);
+      if (part.length > 0) continue;
+      if (part.finding == Finding::kThere) part.offset = holding.to_ullong();
+      // Each passes the answer on only while the value's era there lasts.
+      const DeviceSet ways = part.finding >= Finding::kThere ? holding : DeviceSet().set(via_);
+      for (const size_t device : members(ways)) letter_through(device).parts.push_back(part);
     }
     return std::move(draft_);
   }
@@ -29,7 +38,7 @@ class AnswerWriter {
   using Places = absl::InlinedVector<std::pair<size_t, Range>, 2>;
 
   // Nothing if the value was replaced or evicted meanwhile.
-  std::optional<Finding> answer(const AskedKey& key, AnswerPart& part, size_t& via) {
+  std::optional<Finding> answer(const AskedKey& key, AnswerPart& part, DeviceSet& holding) {
     const std::optional<Location> value = index_.find({key.hash}, Duration::max());
     if (!value) return Finding::kAbsent;
     const IndexEntry& entry = index_.entry(value->entry.id());
@@ -40,12 +49,13 @@ class AnswerWriter {
     if (ask_.errand == Errand::kErase) return index_.erase({key.hash}) ? Finding::kThere : Finding::kAbsent;
 
     Places places;
+    holding.reset();
     for (const PermitRun& run : value->runs) {
       const auto place = place_of_(run);
       if (!place || (ask_.devices >> place->first & 1) == 0) return Finding::kOutOfReach;
       places.push_back(*place);
+      holding.set(place->first);
     }
-    via = places.at(0).first;  // which passes the answer on only while the value's era lasts
     if (value->size == 0) places.clear();
     part.size = value->size;
     if (ask_.errand == Errand::kFind) return Finding::kThere;

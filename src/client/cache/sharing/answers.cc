@@ -36,7 +36,8 @@ bool Answers::take_note(size_t device, const Expected& ask, const Delivery& deli
       const bool withholds =
           part.finding == Finding::kThere && ask.errand == Errand::kGet && key.asked.takes(key.size);
       if (withholds) return false;
-      settle(key, part.finding);
+      key.witnesses |= uint64_t{1} << device;
+      if (part.finding != Finding::kThere || (part.offset & ~key.witnesses) == 0) settle(key, part.finding);
       continue;
     }
     if (ask.errand != Errand::kGet || !key.asked.takes(part.size) || part.size != key.size ||
@@ -107,7 +108,7 @@ void Answers::give_up(uint64_t ticket) {
 
 std::vector<Head> Answers::finish() {
   const auto is_untold = [](const Sought* key) {
-    return !key->finding && (key->announced == 0 || key->announced < key->size);
+    return !key->finding && key->witnesses == 0 && (key->announced == 0 || key->announced < key->size);
   };
   std::vector<Head> silent;
   for (const auto& [ticket, ask] : asks_) {

@@ -20,6 +20,7 @@ struct Sought {
   uint64_t digest = 0;
   uint64_t announced = 0;  // bytes
   uint64_t arrived = 0;
+  uint64_t witnesses = 0;  // a bit for each device that has passed on a finding
 };
 
 class Answers {

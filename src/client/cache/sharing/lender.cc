@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include "client/cache/sharing/answer_writer.h"
+#include "client/cache/sharing/ask_queues.h"
 #include "client/cache/sharing/heir.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
@@ -47,7 +48,10 @@ class Desk : private Lines::Reader {
       }
       bequeath(wanted_bequest());
       const Duration rest = hints_.step() || bequest_ ? kRestBetweenBatches : kRest;
-      for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) loop.turn(end);
+      for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) {
+        loop.turn(asks_.empty() ? end : loop.now() + 1ms);
+        answer_asks();
+      }
     }
   }
 
@@ -97,7 +101,8 @@ class Desk : private Lines::Reader {
     } else if (errand == Errand::kReceipt && bequest_) {
       bequest_->take_receipt(delivery, bytes.subspan(sizeof(Ask)));
     } else if (delivery.from.box != kKeepersBox) {
-      answer(device, delivery, bytes);
+      asks_.add(device, delivery, bytes);
+      answer_asks();
     }
   }
 
@@ -106,20 +111,23 @@ class Desk : private Lines::Reader {
     hints_.doubt(device);
   }
 
-  void answer(size_t via, const Delivery& ask, ByteView note) {
+  void answer_asks() { asks_.serve(lines_.loop().now(), std::bind_front(&Desk::answer, this)); }
+
+  void answer(const AskQueues::Waiting& ask, const AskQueues::Turn& turn) {
     const auto place_of = [this, prompt = lines_.prompt()](const PermitRun& run) {
       const auto place = lines_.place_of(run);
       return place && prompt[place->first] ? place : std::nullopt;
     };
-    DraftAnswer draft = write_answer(index_, loans_, place_of, via, note);
+    DraftAnswer draft = write_answer(index_, loans_, place_of, ask.via, ask.note);
     const auto loan = std::make_shared<const Loan>(loans_, std::move(draft.lent));
     for (const auto& [device, parts, ranges] : draft.letters) {
       const uint64_t number = ++letters_;
       if (!ranges.empty()) sent_[number] = {device, loan};
       lines_.send(device, Op::kLetter,
-                  write_letter({ask.ticket, number, ask.from}, bytes_of_all(parts), ranges), this,
-                  [this, number](const ReplyView& reply) {
+                  write_letter({ask.label.ticket, number, ask.label.from}, bytes_of_all(parts), ranges), this,
+                  [this, number, turn](const ReplyView& reply) {
                     if (reply.status != Status::kOk) sent_.erase(number);
+                    answer_asks();
                   });
     }
   }
@@ -139,6 +147,7 @@ class Desk : private Lines::Reader {
   Loans& loans_;
   Lines lines_;
   DeviceSet refusing_;
+  AskQueues asks_;
   HintUpkeep hints_;
   Heir heir_;
   std::optional<Bequest> bequest_;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kGrantLasts = 10ms;
 constexpr Duration kDialAgainAfter = 20ms;
-constexpr Duration kAskAgainAfter = 2s;  // a denial, since each is logged
+constexpr Duration kAskAgainAfter = 2s;  // a denial
 constexpr Duration kDeadAfter = 5s;
 constexpr Duration kLongestTurn = 20ms;
 // A caller polls for so long after bytes have moved, or the device would have to wake it for every piece.
@@ -47,6 +47,7 @@ class Lines::Line : private Link::Observer {
     link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
     const auto on_listen = [this](const ReplyView& reply) {
       listening_ = reply.status == Status::kOk;
+      was_denied_ = reply.status == Status::kDenied;
       if (listening_) enrolled_era_ = era();
     };
     awaited_.push_back({this, on_listen});
@@ -107,6 +108,11 @@ class Lines::Line : private Link::Observer {
 
   void on_open(const DeviceInfo& /*device*/) override {
     if (!link_->features().has(Feature::kLetters)) return on_close(Status::kBadRequest, {});
+    asks_membership_ = was_denied_;
+    asks_membership_ ? link_->send(Op::kCas, {}, {}) : listen();
+  }
+
+  void listen() {
     const unsigned first = 1 + raw(all_.grant_.slot) * kBoxesPerSlot;
     link_->send(Op::kListen, bytes_of(all_.seat_ ? kKeepersBox + (first + *all_.seat_) : kKeepersBox), {});
     quiet_since_ = awaited_.front().sent_at = all_.loop_.now();
@@ -129,6 +135,8 @@ class Lines::Line : private Link::Observer {
 
   void take_answer(const ReplyView& reply) {
     if (awaited_.empty()) return hang_up(kDialAgainAfter);
+    if (std::exchange(asks_membership_, false))
+      return reply.status == Status::kMismatch ? on_close(Status::kDenied, {}) : listen();
     const Awaited awaited = std::move(awaited_.front());
     awaited_.pop_front();
     if (awaited.sent_at >= all_.began_) {
@@ -180,6 +188,8 @@ class Lines::Line : private Link::Observer {
   Instant dial_at_{};
   Instant leave_at_ = Instant::max();  // a removed device, through which other hosts may ask a while longer
   Status obstacle_ = Status::kBroken;
+  bool was_denied_ = false;  // so it asks before it listens again, since each denial counts as a rejection
+  bool asks_membership_ = false;
   bool listening_ = false;
   bool in_letter_ = false;
 };

@@ -87,7 +87,7 @@ struct AnswerPart {
   Finding finding{};
   uint64_t size = 0;  // this and the digest are of the whole value
   uint64_t digest = 0;
-  uint64_t offset = 0;
+  uint64_t offset = 0;  // with kThere, a bit for each device through which this part must come
   uint64_t length = 0;
 };
 

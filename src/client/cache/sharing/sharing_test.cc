@@ -2,6 +2,7 @@
 
 #include "client/cache/digest.h"
 #include "client/cache/sharing/answers.h"
+#include "client/cache/sharing/ask_queues.h"
 #include "client/cache/sharing/hints.h"
 #include "client/cache/sharing/testing.h"
 
@@ -72,6 +73,23 @@ TEST_F(Lending, EveryHitGoesThroughTheValuesOwnDevice) {
       const DraftLetter letter = answer(errand, shared_name("k"), 0b11, 1).letters.at(0);
       EXPECT_EQ(std::tuple(letter.device, letter.parts.at(0).finding, letter.parts[0].size),
                 std::tuple(0U, errand == Errand::kGet ? kEnclosed : kThere, size));
+    }
+  }
+}
+
+TEST_F(Lending, AValueIsFoundOnlyIfEachOfItsDevicesPassesTheAnswerOn) {
+  device_count = 2;
+  ASSERT_TRUE(put(shared_name("k"), 2 * kBlockBytes));
+  for (const Errand errand : {Errand::kFind, Errand::kTouch}) {
+    for (const size_t lost : {0, 1, 2}) {
+      Sought key;
+      Answers answers(2 * kBlockBytes);
+      answers.expect(7, Head{1}, errand, std::array{&key});
+      for (const DraftLetter& letter : answer(errand, shared_name("k"), 0b11).letters) {
+        if (letter.device != lost) answers.take(letter.device, {7, 0, {Head{1}}}, bytes_of_all(letter.parts));
+      }
+      EXPECT_TRUE(answers.finish().empty());
+      EXPECT_EQ(key.finding, lost < device_count ? kOutOfReach : kThere);
     }
   }
 }
@@ -162,6 +180,26 @@ TEST_F(Asking, AValueLargerThanItsRoomIsRefused) {
 TEST_F(Asking, APartPastItsValuesEndIsRefused) {
   letter(0, part(5, 2), "fg");
   EXPECT_EQ(outcome(), "miss ........");
+}
+
+TEST(AskQueues, AFloodWaitsBehindItsOwnAnswersAndTakesBoundedMemory) {
+  AskQueues queues;
+  Instant now{};
+  std::map<Head, std::vector<AskQueues::Turn>> answered;
+  const auto serve = [&] {
+    queues.serve(now,
+                 [&](const auto& ask, const auto& turn) { answered[ask.label.from.head].push_back(turn); });
+  };
+  for (size_t asks = 0; asks < 3 * AskQueues::kMostWaiting; ++asks) queues.add(0, {.from = {Head{1}}}, {});
+  queues.add(0, {.from = {Head{2}}}, {});
+  serve();
+  EXPECT_EQ(answered[Head{1}].size(), AskQueues::kMostUnderWay);
+  EXPECT_EQ(answered[Head{2}].size(), 1);
+  answered[Head{1}].front().reset();
+  serve();
+  EXPECT_EQ(answered[Head{1}].size(), AskQueues::kMostUnderWay + 1);
+  for (; !queues.empty(); now += AskQueues::kLongestTurn) serve();  // their device is silent
+  EXPECT_EQ(answered[Head{1}].size(), AskQueues::kMostWaiting);
 }
 
 TEST(HintDevice, OnlyTheKeysOfADeviceThatLeavesMove) {

@@ -1,4 +1,4 @@
-// A keeper's store with shared values, all on device 0.
+// A keeper's store with shared values, whose blocks alternate between its devices.
 #pragma once
 
 #include "client/cache/names.h"
@@ -21,9 +21,10 @@ struct TestHolder : TestCache {
   }
 
   DraftAnswer answer(ByteView note, size_t via = 0) {
-    const auto place_of = [](const PermitRun& run) {
+    const auto place_of = [this](const PermitRun& run) {
       const Address address{run.permit.block * kBlockBytes + run.offset};
-      return std::optional(std::pair(size_t{0}, Range{address, run.length, Word(run.permit.word)}));
+      return std::optional(std::pair(size_t{run.permit.block % device_count},
+                                     Range{address, run.length, Word(run.permit.word)}));
     };
     return write_answer(*index, store->loans(), place_of, via, note);
   }
@@ -33,6 +34,8 @@ struct TestHolder : TestCache {
     append(note, bytes_of(AskedKey{name.hash, 0, UINT64_MAX}));
     return answer(note, via);
   }
+
+  size_t device_count = 1;
 };
 
 }  // namespace tenure::cache
