@@ -73,22 +73,14 @@ def test_a_refused_open_does_not_make_the_keeper_listen(one_cluster, open_cache)
     assert "lender\n" not in [name.read_text() for name in threads]
 
 
-@pytest.mark.parametrize(
-    "giver",
-    [
-        0,
-        pytest.param(
-            1, marks=pytest.mark.xfail(reason="it looks like a keeper's", raises=pytest.fail.Exception)
-        ),
-    ],
-)
+@pytest.mark.parametrize("giver", [0, 1])
 def test_a_hand_over_to_a_former_keepers_host_holds_up_no_delete(configure, open_cache, giver):
     cluster = start_members(configure, hosts=2)
     cache, reader = (open_cache(cluster, head, shared=True) for head in range(2))
     assert reader.set("key", b"value") and cache.delete("key")
     cluster.connect(giver).claim().give(1, "unrelated", lifetime=600)
     stop_keeper(reader)()
-    if not watch(lambda: cache.delete("key") is False, 30 if giver == 0 else 2):
+    if not watch(lambda: cache.delete("key") is False, 30):
         pytest.fail("every delete returned None")
 
 
@@ -115,11 +107,12 @@ result = tenure.cache.Cache({str(cluster.dir)!r}, 0, shared=True, timeout=200).s
         assert user.finish()
 
 
-@pytest.mark.xfail(reason="only a try tells it of a readmission", raises=pytest.fail.Exception)
-def test_a_former_members_idle_keeper_stops_trying(configure, open_cache):
-    cluster = start_members(configure, hosts=1)
+def test_a_former_members_idle_keeper_stops_trying_until_it_is_a_member_again(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
     assert open_cache(cluster, shared=True).set("key", b"value")
     with first_host_no_member(cluster):
         cluster.devices[0].restart()
-        if watch(lambda: rejected_listens(cluster) > 2, 30):
-            pytest.fail("it goes on being rejected")
+        wait_until(lambda: rejected_listens(cluster))
+        assert not watch(lambda: rejected_listens(cluster) > 1, 5)
+    reader = open_cache(cluster, 1, shared=True)
+    wait_until(lambda: reader.get("key") == b"value")

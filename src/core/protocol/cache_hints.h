@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <string_view>
 
 #include "core/base/units.h"
 
@@ -56,5 +57,7 @@ inline constexpr uint64_t kClearEpochs = 1 << 20;  // namespaces that hash alike
 
 // A bit for each member that may hold shared values, even if its keeper does not listen just now.
 using KeeperRoll = std::array<uint64_t, kMaxHeads / 64>;
+// How the tag begins under which a keeper leaves its blocks to the next.
+inline constexpr std::string_view kKeepersTag = "tenure-cache-";
 
 }  // namespace tenure

@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "core/protocol/clear_epochs.h"
+#include "core/protocol/offer_body.h"
 
 namespace tenure::device {
 namespace {
@@ -15,11 +16,17 @@ Identity identity_of(const Caller& who) {
           .slot = who.slot};
 }
 
+uint64_t flag_for_every_key(DeviceTime now) {
+  return CacheHint().followed_by(CacheHint::kEveryKey, Head{}, now).as_flag().bits();
+}
+
 }  // namespace
 
-CacheArea::CacheArea(const Memory& memory, Staging& staging, const Gate& gate, const Members& members)
+CacheArea::CacheArea(const Memory& memory, Staging& staging, const ControlArea& control, const Gate& gate,
+                     const Members& members)
     : memory_(memory),
       staging_(staging),
+      control_(control),
       gate_(gate),
       members_(members),
       words_(memory.map(memory.plan().cache_area)),
@@ -37,11 +44,29 @@ uint64_t* CacheArea::word_at(Address address) {
   return get(page) == Page::kBacked ? words_.as<uint64_t>(offset) : nullptr;
 }
 
-bool CacheArea::back(Address address) {
+uint64_t CacheArea::bits_at(Address address, DeviceTime now) {
+  const uint64_t offset = offset_of(address);
+  if (get(pages_[offset / kPageBytes]) == Page::kRefused)
+    return offset % sizeof(HintBucket) == 0 ? flag_for_every_key(now) : 0;
+  const uint64_t* const word = word_at(address);
+  return word != nullptr ? get(*word) : 0;
+}
+
+bool CacheArea::back(Address address, DeviceTime now) {
   const uint64_t offset = round_down(offset_of(address), kPageBytes);
-  if (memory_.layout().cache_hints.contains(address) && !memory_.take_spare(kPageBytes)) return false;
-  if (!memory_.allocate_file(memory_.plan().cache_area.offset + offset, kPageBytes)) return false;
-  put(pages_[offset / kPageBytes], Page::kBacked);
+  const bool has_hints = memory_.layout().cache_hints.contains(address);
+  Page& page = pages_[offset / kPageBytes];
+  const MutexLock lock(backing_);
+  if (get(page) == Page::kBacked) return true;
+  if ((has_hints && !memory_.take_spare(kPageBytes)) ||
+      !memory_.allocate_file(memory_.plan().cache_area.offset + offset, kPageBytes)) {
+    if (has_hints) put(page, Page::kRefused);
+    return false;
+  }
+  // They lapse once every keeper has published its values again.
+  for (uint64_t at = 0; at < kPageBytes && get(page) == Page::kRefused; at += sizeof(HintBucket))
+    put(*words_.as<uint64_t>(offset + at), flag_for_every_key(now));
+  put(page, Page::kBacked);
   return true;
 }
 
@@ -52,10 +77,8 @@ Status CacheArea::load(const Call& call, const Range& range, std::span<std::byte
     Answer(out).append(roll());
     return status;
   }
-  for (Answer words(out); status == Status::kOk && words.size() < out.size();) {
-    const uint64_t* word = word_at(range.address + words.size());
-    words.append(word != nullptr ? get(*word) : 0);
-  }
+  for (Answer words(out); status == Status::kOk && words.size() < out.size();)
+    words.append(bits_at(range.address + words.size(), call.now));
   return status;
 }
 
@@ -65,14 +88,17 @@ void CacheArea::enrol(const Caller& keeper) {
     memory_.tokens(keeper.head).keeper = keeper;
 }
 
-bool CacheArea::offers_to_itself(Head head) const {
+bool CacheArea::awaits_next_keeper(Head head) const {
   if (get(memory_.head(head).offered) == 0) return false;
   for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) {
     const Address record = memory_.layout().offers.at(Layout::offer_index(head, entry));
     const OfferState offer(get(memory_.at<uint64_t>(record)));
     const Owner party = Owner::from_bits(offer.party());
     const bool stands = offer.stage() != OfferStage::kUnused && offer.stage() != OfferStage::kAccepted;
-    if (stands && party.state() == BlockState::kOwned && party.head() == head) return true;
+    if (!stands || party.state() != BlockState::kOwned || party.head() != head) continue;
+    offers::Terms terms;
+    control_.load_bodies(memory_.layout().offer_bodies.at(Layout::offer_index(head, entry)), room_of(terms));
+    if (terms.tag.view().starts_with(kKeepersTag)) return true;
   }
   return false;
 }
@@ -84,7 +110,7 @@ KeeperRoll CacheArea::roll() {
   for (Head head{}; raw(head) < get(memory_.superblock().heads_backed); head = head + 1) {
     Caller& keeper = memory_.tokens(head).keeper;
     if (!keeper.is_attached()) continue;
-    if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk || offers_to_itself(head)) {
+    if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk || awaits_next_keeper(head)) {
       roll[raw(head) / 64] |= uint64_t{1} << raw(head) % 64;
     } else {
       keeper.incarnation = {};  // or other workers' offers would bring it back
@@ -120,7 +146,7 @@ void CacheArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& m
   };
   const Status verdict = call.verdict(members_.has(call.caller) && allows(call.caller, cas));
   if (verdict != Status::kOk) return note(verdict, 0);
-  if (word_at(cas.address) == nullptr && cas.expect == 0 && cas.desired != 0 && !back(cas.address))
+  if (word_at(cas.address) == nullptr && cas.expect == 0 && cas.desired != 0 && !back(cas.address, call.now))
     return note(Status::kNoMemory, 0);
   const SpinGuard guard(lock_of(cas.address));
   uint64_t* const word = word_at(cas.address);

@@ -1,10 +1,11 @@
 // The pool-wide cache's epochs and hints, and its roll of keepers. A page gets its memory when a member first
-// changes it.
+// changes it. Where a hint was refused that memory, the page's buckets have a flag for every key.
 #pragma once
 
 #include <mutex>
 
 #include "core/base/mutex.h"
+#include "device/memory/control_area.h"
 #include "device/memory/gate.h"
 #include "device/memory/members.h"
 #include "device/memory/staging.h"
@@ -13,7 +14,8 @@ namespace tenure::device {
 
 class CacheArea {
  public:
-  CacheArea(const Memory& memory, Staging& staging, const Gate& gate, const Members& members);
+  CacheArea(const Memory& memory, Staging& staging, const ControlArea& control, const Gate& gate,
+            const Members& members);
 
   // REQUIRES: whole records of one region.
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
@@ -25,26 +27,29 @@ class CacheArea {
   void note_restore(Head witness, DeviceTime now);
 
  private:
-  enum class Page : uint8_t { kUnseen, kBlank, kBacked };
+  enum class Page : uint8_t { kUnseen, kBlank, kRefused, kBacked };
 
   uint64_t offset_of(Address address) const {
     return raw(address) - raw(memory_.layout().clear_epochs.start);
   }
   uint64_t* word_at(Address address);  // null if it may have no memory, and so is 0
-  [[nodiscard]] bool back(Address address);
+  uint64_t bits_at(Address address, DeviceTime now);
+  [[nodiscard]] bool back(Address address, DeviceTime now);
   bool allows(const Caller& caller, const Cas& cas) const;
-  bool offers_to_itself(Head head) const;
+  bool awaits_next_keeper(Head head) const;
   KeeperRoll roll();
   SpinLock& lock_of(Address address) { return locks_[raw(address) / sizeof(HintBucket) % locks_.size()]; }
 
   const Memory& memory_;
   Staging& staging_;
+  const ControlArea& control_;
   const Gate& gate_;
   const Members& members_;
   const Mapping words_;
   const SparseArray<Page> pages_;
   std::array<SpinLock, 256> locks_;  // so that a CAS's record can come before its effect
   std::once_flag restored_;          // since a restore takes a start
+  Mutex backing_;                    // for every page's way on from kBlank
   Mutex enrolling_;                  // for every head's keeper
 };
 

@@ -19,6 +19,8 @@ class ControlArea {
 
   // A load for the device itself, below the offers' bodies.
   void copy_out(Address address, std::span<std::byte> out) const;
+  // The same within them.
+  void load_bodies(Address address, std::span<std::byte> out) const;
 
   // Held by whoever writes the word at `address` for a caller.
   SpinLock& lock_of(Address address) const;
@@ -28,7 +30,6 @@ class ControlArea {
   static constexpr size_t kLineLocks = 1021;  // a prime, so that no array's stride maps to a few of them
 
   void copy_in(const Call& call, Address address, ByteView bytes);
-  void load_bodies(Address address, std::span<std::byte> out) const;
   Status store_body(const Call& call, const Range& range, ByteView bytes);
   Status judge(const Call& call, const Cas& cas, uint64_t seen);
   uint64_t word_at(Address address) const;

@@ -13,17 +13,22 @@ class Members {
 
   void set(const CacheMembers& listed) {
     for (Head head{}; raw(head) < kMaxHeads; head = head + 1)
-      put(first_outsider_[raw(head)], listed.contains(head) ? listed.at(head) + 1 : 0);
+      put(holders_[raw(head)], listed.contains(head) ? listed.at(head) : kNobody);
   }
-  // The list may be old, and the head another host's by now. The revocation between the two shows that.
+  // The list may be older than the head's holder, or newer. The last revocation shows who that is, and so
+  // does its key, if this device has missed the revocation.
   bool has(const Caller& caller) const {
-    const uint32_t outsider = caller.role == Role::kWorker ? get(first_outsider_[raw(caller.head)]) : 0;
-    return outsider != 0 && holder_of(get(memory_.policy(caller.head).key_floor).value()) < outsider;
+    const uint32_t listed = caller.role == Role::kWorker ? get(holders_[raw(caller.head)]) : kNobody;
+    return listed != kNobody &&
+           listed == holder_of(std::max<uint32_t>(get(memory_.policy(caller.head).key_floor).value(),
+                                                  get(memory_.tokens(caller.head).first_key)));
   }
 
  private:
+  static constexpr uint32_t kNobody = UINT32_MAX;
+
   const Memory& memory_;
-  std::array<uint32_t, kMaxHeads> first_outsider_{};  // among each head's holders
+  std::array<uint32_t, kMaxHeads> holders_{};
 };
 
 }  // namespace tenure::device
