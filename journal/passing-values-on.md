@@ -9,7 +9,7 @@ it always found room, at anybody's cost. The tests had used heirs with room to s
 
 ## The options
 
-Only the chosen ones were built. The others failed on paper.
+All but one of the options that were not chosen failed on paper.
 
 | Question | Option | Outcome |
 |---|---|---|
@@ -23,7 +23,9 @@ Only the chosen ones were built. The others failed on paper.
 | How old is a value? | Its idle time before the offer's arrival | A slow letter's values seem newer, and evict those of the last batch |
 | | **All offers are dated from the quickest** | The offer carries the time since the first |
 | What of a full pool? | Let heirs evict at full speed | They lose 64 MiB a batch, while the holder's blocks come free |
-| | **Evict or drop a 256th, doubling at each standstill, and offer block by block** | Over 2,000 of 2,048 values stay |
+| | Evict or drop a 256th, doubling at each standstill, and offer block by block | Built first. Over 2,000 of 2,048 values stay, but not the hottest |
+| | Move the hot values of those blocks into the places of the coldest | It still drops as many, and each move races with deletes |
+| | **An heir keeps that 256th in its own memory until the end** | All 2,048 stay |
 
 `Will` has these rules and no I/O, so a seeded test drives it against real stores. `test_drain_ledger.py` does the like on real processes.
 
@@ -35,4 +37,4 @@ Only the chosen ones were built. The others failed on paper.
 
 ## Limits
 
-A keeper of 0.5.0 ignores the new bit, and evicts as it did. An heir that answers nothing for 30 s is given up, and so are values that stay out of reach for that long.
+A keeper of 0.5.0 ignores the new bit, and evicts as it did. An heir is given up once it has been dead for 30 s, and so is a value that fails for that long while every device answers.

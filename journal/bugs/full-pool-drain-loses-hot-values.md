@@ -3,5 +3,8 @@
 - **Found by** a model that tested the new hand-over.
 - **How it showed.** With values used in random order, a quarter or more were lost, hot and cold alike. The first fix had been tried only with values that divide a block.
 - **Cause.** Values were ordered by their first block, so a neighbour's tail kept each block from coming free. Heirs then evicted what they had just taken, and each such round doubled what was dropped next.
-- **Fix.** The order follows values across blocks. Heirs evict only for the values of the blocks that are about to be dropped. A cache whose values lie scattered over many blocks each still needs more room, and may lose more.
-- **Test.** `Will.LosesLittleInAFullPoolWhateverTheOrderOfUse`.
+- **First fix.** The order follows values across blocks, so that only a few blocks had to be dropped. But those held hot values as well as cold ones.
+- **Fix.** An heir keeps the values of those blocks in its own memory, and stores them last. 2,048 of 2,048 values then stay. Shared deletes return `None` while any is in hand, so none can come back after a delete.
+- **Cost.** Those values miss until the drain ends, and are lost if it is called off. If other hosts take the freed blocks, or 64 MiB in hand free none, the coldest blocks are still dropped.
+- **What failed.** At first a host that may not grow took values in hand, and never stored them. The ledger test showed that at once.
+- **Test.** `Will.LosesNothingInAFullPoolWhateverTheOrderOfUse` and `test_a_host_that_has_filled_the_pool_makes_way_for_its_values`.

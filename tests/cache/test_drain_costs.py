@@ -1,12 +1,12 @@
 """What a drain costs where room is short or slow to come, and what its command says of that."""
 
 import contextlib
+import re
+import subprocess
 import time
 
-import pytest
-
 from faults import paused
-from harness import BLOCK, wait_until, watch
+from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import LARGE, READERS, freeze, index_of, keeper_paused
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members
 from values import MIB, spawn_user, value_of
@@ -50,6 +50,17 @@ def test_a_hosts_drain_says_that_no_member_took_its_shared_values(configure, ope
     cluster = start_members(configure, hosts=2)
     fill(open_cache(cluster, shared=True), 1)
     assert cluster.json("host", "drain", 0)["cache"]["dropped_without_room"] == 1
+
+
+def test_a_value_that_its_heir_evicts_for_a_hotter_one_counts_as_dropped(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = open_cache(cluster, shared=True), open_cache(cluster, 1, shared=True, capacity=BLOCK)
+    assert heir.set("own", bytes(MIB)) and leaver.set("small", bytes(MIB))
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    assert leaver.set("large", bytes(BLOCK))
+    counts = cluster.json("host", "drain", 0)["cache"]
+    assert heir.exists_many(["small", "large"]) == [False, True]
+    assert (counts["passed_on"], counts["dropped_without_room"]) == (1, 1)
 
 
 def test_a_devices_drain_says_what_it_dropped(configure, open_cache):
@@ -117,8 +128,6 @@ def test_a_get_outlasts_any_number_of_moves(configure, open_cache):
     assert user.finish()
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="a cache cannot tell why it is asked for blocks", raises=pytest.fail.Exception)
 def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open_cache):
     cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
     with only_on_device_0(cluster):
@@ -126,7 +135,10 @@ def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open
     with keeper_paused(moving):
         cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
         fill(other := open_cache(cluster, 1), 16)
-    said = sum(cluster.json("device", "drain", 0)["cache"].values())
-    wait_until(lambda: other.stats().evictions)
-    if said < 20 - moving.stats().values - other.stats().values:
-        pytest.fail("the drain cost more than it said")
+        argv = [TENURE, "device", "drain", "0", "--dir", cluster.dir]
+        drain = subprocess.Popen(
+            argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=native_env()
+        )
+        assert any("still to go" in line for line in drain.stderr)
+    said = sum(map(int, re.findall(r"Dropped (\d+)", drain.communicate()[0])))
+    assert other.stats().evictions and said == 20 - moving.stats().values - other.stats().values

@@ -9,12 +9,17 @@ import pytest
 import tenure
 from faults import dead, paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
-from keepers import keeper_paused
+from keepers import index_of, keeper_paused
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
 from values import KIB, MIB, spawn_user, value_of
 from wiretap import Wiretap
 
 SIZE = 64 * KIB
+LONG_SILENCE = 40  # seconds, which is more than a drain gives to a failure
+
+
+def log_of(cluster):
+    return index_of(cluster).with_suffix(".log").read_text()
 
 
 def fill(cache, name, count, size=SIZE):
@@ -155,7 +160,7 @@ def test_a_host_that_has_filled_the_pool_makes_way_for_its_values(
     fill(open_cache(cluster), "private", private_blocks, BLOCK)
     values = fill(leaver, "key", 32 - private_blocks, BLOCK)
     cluster.tenure("host", "drain", 0)
-    assert missing(heir, values) == ([] if private_blocks else ["key-0"])
+    assert not missing(heir, values)
 
 
 def test_a_set_that_fails_in_a_drain_leaves_the_value_that_it_repeats(configure, member):
@@ -198,8 +203,6 @@ def test_a_drain_can_be_called_off_while_a_device_is_down(configure, member, ope
             assert not missing(private, values)
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="a value's hash does not show its epoch", raises=pytest.fail.Exception)
 def test_an_heir_evicts_nothing_for_a_value_that_another_host_has_cleared(configure, member):
     cluster = start_members(configure, hosts=2)
     cluster.tenure("quota", 1, "2MiB")
@@ -208,9 +211,18 @@ def test_an_heir_evicts_nothing_for_a_value_that_another_host_has_cleared(config
     time.sleep(3)  # so that their ages differ by more than any letter takes
     fill(member(cluster, 0), "cleared", 1, BLOCK)
     assert member(cluster, 1).clear()
+    assert not any(cluster.json("host", "drain", 0)["cache"].values()) and not missing(heir, values)
+
+
+def test_an_inherited_value_that_is_cleared_is_not_passed_on_again(configure, member):
+    cluster = start_members(configure, hosts=2)
+    first, second = member(cluster, 0), member(cluster, 1)
+    fill(first, "cleared", 3)
     cluster.tenure("host", "drain", 0)
-    if missing(heir, values):
-        pytest.fail("a value that nobody can name has taken a live one's room")
+    cluster.tenure("quota", 0, "none")
+    assert first.clear()
+    values = fill(second, "live", 2)
+    assert cluster.json("host", "drain", 1)["cache"]["passed_on"] == 2 and not missing(first, values)
 
 
 def test_a_drains_second_copies_cost_a_third_host_nothing(configure, member, open_cache):
@@ -218,18 +230,63 @@ def test_a_drains_second_copies_cost_a_third_host_nothing(configure, member, ope
     leaver, bystander, heir = member(cluster, 0), open_cache(cluster, 1), member(cluster, 2)
     left, values = fill(leaver, "left", 6, BLOCK), fill(bystander, "own", 26, BLOCK)
     cluster.tenure("host", "drain", 0)
-    assert not missing(bystander, values) and missing(heir, left) == ["left-0"]
+    assert not missing(bystander, values) and not missing(heir, left)
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="an heir takes any absent device for room", raises=pytest.fail.Exception)
 def test_a_full_pools_drain_makes_way_beside_a_drained_device_that_is_off(configure, member):
     cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
     cluster.tenure("device", "drain", 1)
     leaver, heir = member(cluster, 0), member(cluster, 1)
-    fill(leaver, "key", 8, BLOCK)
+    values = fill(leaver, "key", 8, BLOCK)
     with dead(cluster.devices[1]):
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        wait_until(lambda: leaver.stats().values == 0, 180)
-    if heir.stats().values < 4:
-        pytest.fail("it dropped values for which its own blocks were the room")
+        wait_until(lambda: "other hosts took" in log_of(cluster))
+        assert not missing(heir, values)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("silent", ["the heir", "the values' device", "the room's device"])
+def test_a_hosts_drain_outlasts_a_long_silence(configure, member, silent):
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    cluster.tenure("device", "drain", 1)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    values = fill(heir, "own", 1, BLOCK) | fill(leaver, "key", 7, BLOCK)
+    cluster.tenure("device", "undrain", 1)
+    with contextlib.ExitStack() as stack:
+        with keeper_paused(leaver):
+            for what in ("device", "host"):
+                cluster.tenure(what, "drain", 0, "--wait", "0s", check=False)
+            device = cluster.devices[silent == "the room's device"]
+            stack.enter_context(keeper_paused(heir) if silent == "the heir" else dead(device))
+        assert not watch(lambda: leaver.stats().evictions, LONG_SILENCE)
+    cluster.wait_attached()
+    assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 7 and not missing(heir, values)
+
+
+@pytest.mark.release_only
+def test_a_devices_drain_outlasts_a_long_silence(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cluster.tenure("device", "drain", 1)
+    values = fill(cache := open_cache(cluster), "key", 4)
+    cluster.tenure("device", "undrain", 1)
+    with contextlib.ExitStack() as stack:
+        with keeper_paused(cache):
+            cluster.tenure("device", "drain", 0, "--wait", "1s", check=False)
+            stack.enter_context(dead(cluster.devices[1]))
+        wait_until(lambda: "being drained" in log_of(cluster))
+        assert not watch(lambda: cache.stats().evictions, LONG_SILENCE)
+    cluster.wait_attached()
+    cluster.tenure("device", "drain", 0)
+    assert not missing(cache, values)
+
+
+def test_a_hosts_drain_ends_once_a_dead_device_is_removed(configure, member):
+    cluster = start_members(configure, hosts=2, devices=2)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    cluster.tenure("device", "drain", 0)
+    fill(leaver, "lost", 3)
+    cluster.tenure("device", "undrain", 0)
+    cluster.devices[1].kill()
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    cluster.tenure("device", "remove", 1, "--force")
+    assert cluster.json("host", "drain", 0)["drained"] and heir.stats().values == 0

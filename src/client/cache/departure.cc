@@ -43,34 +43,52 @@ bool Departure::recheck() {
   return is_under_way();
 }
 
-bool Departure::step() {
-  if (!since_) return false;
+// Not under the lock, since the lender must go on answering.
+void Departure::erase_cleared() {
+  std::map<NamespaceId, ClearEpoch> epochs;
+  {
+    const MutexLock lock(bequest_->mutex);
+    epochs = bequest_->new_epochs;
+  }
+  store_.erase_cleared(epochs);
+  const MutexLock lock(bequest_->mutex);
+  if (bequest_->new_epochs == epochs) bequest_->new_epochs.clear();
+}
+
+void Departure::step() {
+  if (!since_) return;
   if (!bequest_ && store_.has_shared_values()) {
-    if (store_.has_shared_writers()) return false;
-    lender_.bequeath(bequest_ = std::make_shared<BequestNews>());
+    if (store_.has_shared_writers()) return;
+    lender_.bequeath(bequest_ = std::make_shared<BequestNews>(store_.shared_spaces()));
   }
   Will::Tally tally;
   if (bequest_) {
     lender_.start();
+    erase_cleared();
     store_.release_empty_blocks();  // in a full pool, the heirs wait for them
     const MutexLock lock(bequest_->mutex);
     unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
-    if (!bequest_->outcome) return false;
+    for (const NamespaceId space : std::exchange(bequest_->dropped_from_hands, {}))
+      store_.count_eviction(space, CacheEvent::kAskedBack);
+    if (!bequest_->outcome) return;
     tally = *bequest_->outcome;
   }
-  if (store_.has_late_readers(kGetsEndWithin)) return false;
+  if (store_.has_late_readers(kGetsEndWithin)) return;
   // The managers' figures outlast a drain that is called off.
   const auto devices =
       library::GrantReader::survey(worker_, std::max(*since_, Instant::clock::now() - kReadingLasts));
-  if (!devices.host_is_drained.value_or(false)) return false;
+  if (!devices.host_is_drained.value_or(false)) return;
   if (bequest_) {
     spdlog::info("other hosts took {} of {} shared values; {} found no room, and {} could not be moved",
                  tally.passed_on, tally.passed_on + tally.without_room + tally.out_of_reach,
                  tally.without_room, tally.out_of_reach);
+    if (tally.evicted > 0)
+      spdlog::info("of those without room, {} were evicted by their heirs", tally.evicted);
   }
   end(tally,
       unshared_ + store_.count_values([](const IndexEntry& entry) { return !is_shared(entry.space); }));
-  return true;
+  spdlog::info("giving back the last {} blocks", store_.block_count());
+  store_.evict_blocks(store_.coldest_blocks(store_.block_count()));
 }
 
 void Departure::end(const Will::Tally& tally, uint64_t unshared) {

@@ -33,10 +33,11 @@ class Departure {
   bool is_under_way() const { return since_.has_value(); }
   // Ends it if the host is no longer drained. True if it goes on.
   bool recheck();
-  // True if it has ended, and all blocks should go back now.
-  bool step();
+  // At the last, all blocks go back.
+  void step();
 
  private:
+  void erase_cleared();
   void end(const Will::Tally& tally, uint64_t unshared);
 
   Worker& worker_;

@@ -178,7 +178,7 @@ struct IndexHeader {
   uint32_t blocks_used;
   EntryId unused_entries;
   LinkId unused_links;
-  uint64_t evictions;
+  std::atomic<uint64_t> evictions;
   std::atomic<uint64_t> sealed;     // every entry has a checksum. A keeper of 0.4.0 clears it as it stops
   uint64_t unused;                  // and writes this
   std::atomic<uint64_t> can_share;  // the keeper that serves does

@@ -31,6 +31,7 @@ class KeyNames {
   HashedKey in(const Index& index, std::string_view key) const {
     return options_.shared ? shared(key) : index.name_of(options_.name_space, key);
   }
+  ClearEpoch epoch() const { return ClearEpoch{prefix_.back()}; }
   // REQUIRES: the namespace is shared.
   HashedKey shared(std::string_view key) const;
 

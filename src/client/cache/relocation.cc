@@ -20,9 +20,10 @@ constexpr size_t kEvictionsGrowBy = 4;
 constexpr size_t kRoundsAtQuota = 32;
 constexpr Duration kLongestRefusal = 1s;
 constexpr Duration kTargetPatience = 1s;
+constexpr Duration kSurveyPatience = 250ms;  // for which the keeper serves nobody
 constexpr Duration kTryAgainAfter = 100ms;
-// Or a device that is gone for good would keep a drain from ending.
-constexpr Duration kLongestOutage = 30s;
+// What is left of a quota may be of no use, as when only full devices could have it.
+constexpr Duration kQuotaMovesWithin = 30s;
 // A claim passes over the device that it favours while that seems full or slow, and a device that has
 // refused the keeper is asked again only after 2 s.
 constexpr Duration kMisplacedForAtMost = 5s;
@@ -49,7 +50,7 @@ void Relocation::add(std::span<const BlockId> ids) {
   added_at_ = Instant::clock::now();
   if (waiting_.empty() && frozen_.empty() && !copying_.valid()) {
     moved_at_ = tried_at_ = added_at_;
-    refused_for_ = outage_for_ = 0s;
+    refused_for_ = 0s;
     next_eviction_ = 1;
   }
   for (const BlockId id : ids) waiting_.push_back({id, holder_.permit(id)});
@@ -156,11 +157,11 @@ void Relocation::finish(Moves moves) {
   }
   if (!found_room) return judge_failure(failed, met_quota);
   moved_at_ = tried_at_ = now;
-  refused_for_ = outage_for_ = 0s;
+  refused_for_ = 0s;
   next_eviction_ = 1;
 }
 
-// Only a lack of room or a device's silence costs values. A busy device or absent managers cost time.
+// Only a lack of room costs values. A busy or silent device, or absent managers, cost time.
 void Relocation::judge_failure(bool failed, bool met_quota) {
   const Instant now = Instant::clock::now();
   const Instant before = std::exchange(tried_at_, now);
@@ -171,23 +172,17 @@ void Relocation::judge_failure(bool failed, bool met_quota) {
   // While the drained device itself is silent, no eviction would end its drain.
   if (waiting_.empty() || !devices.drains.contains(waiting_.front().from.era)) return;
   if (devices.host_is_drained.value_or(false)) return;  // so its values go to other hosts
-  if (!devices.all_up) {
-    refused_for_ = 0s;
-    outage_for_ += std::min(now - before, kCopyTimeout);
-    if (outage_for_ > kLongestOutage) evict_coldest(next_eviction_, &DrainReport::Dropped::out_of_reach);
-    return;
-  }
   const bool awaits_managers = met_quota && devices.quota_left > 0;
-  if (failed || holder_.has_replaced() || (met_quota && devices.quota_is_stuck)) {
+  if (failed || !devices.all_up || holder_.has_replaced() || (met_quota && devices.quota_is_stuck)) {
     refused_for_ = 0s;
     return;
   }
   refused_for_ += std::min(now - before, kLongestRefusal);
-  if (!devices.host_may_hold || refused_for_ <= (awaits_managers ? kLongestOutage : kRoomComesWithin)) return;
+  if (!devices.host_may_hold || refused_for_ <= (awaits_managers ? kQuotaMovesWithin : kRoomComesWithin))
+    return;
   const bool is_at_quota = met_quota && !awaits_managers;
   if (is_at_quota || next_eviction_ == kEvictionsGrowBy) refused_for_ = 0s;
-  evict_coldest(is_at_quota ? (waiting_.size() - 1) / kRoundsAtQuota + 1 : next_eviction_,
-                &DrainReport::Dropped::without_room);
+  evict_coldest(is_at_quota ? (waiting_.size() - 1) / kRoundsAtQuota + 1 : next_eviction_);
 }
 
 void Relocation::drop_undrained() {
@@ -204,15 +199,26 @@ void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_sha
   reporter_.change([&](DrainReport& report) { report.by_devices.*cause += count; });
 }
 
+// A request does not say why the pool is short. A device's drain has made it smaller, so it is to blame.
+void Relocation::note_shortage(std::span<const BlockId> given_up) {
+  library::GrantReader::Devices devices;
+  poll_until(kSurveyPatience, 50us, [&, since = Instant::clock::now()] {
+    devices = library::GrantReader::survey(worker_, since);
+    return devices.host_is_drained.has_value();
+  });
+  if (std::ranges::any_of(devices.drains | std::views::values, std::identity()))
+    report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
+}
+
 // A few at first, since other hosts may yet make room for the rest.
-void Relocation::evict_coldest(size_t count, Cause cause) {
+void Relocation::evict_coldest(size_t count) {
   std::set<BlockId> ids;
   for (; ids.size() < count && !waiting_.empty(); waiting_.pop_front()) {
     if (still_holds(waiting_.front())) ids.insert(waiting_.front().id);
   }
   next_eviction_ = std::min<size_t>(kEvictionsGrowBy * next_eviction_, kMaxCacheBlocks);
   spdlog::info("giving back {} blocks, for which the other devices have no room", ids.size());
-  report(ids, cause);
+  report(ids, &DrainReport::Dropped::without_room);
   store_.evict_blocks(std::vector(ids.begin(), ids.end()));
   tried_at_ = Instant::clock::now();
 }

@@ -21,6 +21,8 @@ class Relocation {
   void add(std::span<const BlockId> ids);
   // It never waits. True while there is more to do. Blocks for which there is no room are evicted.
   bool step();
+  // To be called before the cache gives up these blocks for others' claims.
+  void note_shortage(std::span<const BlockId> given_up);
 
  private:
   struct Move {
@@ -41,7 +43,7 @@ class Relocation {
   void judge_failure(bool failed, bool met_quota);
   using Cause = uint32_t DrainReport::Dropped::*;
   void report(const std::set<BlockId>& ids, Cause cause, bool only_shared = false);
-  void evict_coldest(size_t count, Cause cause);
+  void evict_coldest(size_t count);
 
   Worker& worker_;
   BlockHolder& holder_;
@@ -54,8 +56,7 @@ class Relocation {
   Instant added_at_{};
   Instant moved_at_{};
   Instant tried_at_{};
-  Duration refused_for_{};  // these two are since the last move, without this process's own pauses
-  Duration outage_for_{};
+  Duration refused_for_{};  // since the last move, without this process's own pauses
   Instant made_way_at_{};
   Instant try_again_at_{};
   size_t next_eviction_ = 1;  // blocks

@@ -1,6 +1,10 @@
 #include "client/cache/sharing/bequest.h"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
+
+#include "client/cache/sharing/epochs.h"
 
 namespace tenure::cache {
 namespace {
@@ -27,10 +31,13 @@ Will::Condition examine(const Lines& lines, const Index& index, const Will::Valu
   const std::optional<Location> location =
       index.is_withdrawn(value.ref) ? std::nullopt : index.locate(value.ref);
   if (!location) return Will::Condition::kGone;
-  return is_within_reach(lines, *location) ? Will::Condition::kReadable : Will::Condition::kOutOfReach;
+  if (is_within_reach(lines, *location)) return Will::Condition::kReadable;
+  return devices_away(lines).any() ? Will::Condition::kAway : Will::Condition::kOutOfReach;
 }
 
 }  // namespace
+
+DeviceSet devices_away(const Lines& lines) { return lines.in_pool() & ~lines.prompt() & ~lines.refusing(); }
 
 bool is_within_reach(const Lines& lines, const Location& value) {
   return std::ranges::all_of(value.runs, [&lines, prompt = lines.prompt()](const PermitRun& run) {
@@ -50,8 +57,33 @@ Bequest::Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> 
                                       std::bind_front(examine, std::cref(lines), std::cref(index)));
       })) {
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
-    if (head != lines.head()) heirs_[head].ticket = lines.loop().random() | 1;
+    if (head != lines.head()) heirs_[head].ticket = new_ticket();
   }
+}
+
+uint64_t Bequest::new_ticket() {
+  return uint64_t{bequest_of(first_ticket_)} << 32 | static_cast<uint32_t>(lines_.loop().random()) | 1;
+}
+
+void Bequest::follow_clears() {
+  epochs_due_ = lines_.loop().now() + kTryAgainAfter;
+  for (const size_t device : members(lines_.prompt())) {
+    for (const NamespaceId space : news_->spaces) {
+      const Range range{epoch_address(lines_.layout(device), space), sizeof(ClearEpoch)};
+      lines_.send(device, Op::kLoad, bytes_of(range), this, [this, space](const ReplyView& reply) {
+        const MutexLock lock(news_->mutex);
+        for (const ClearEpoch epoch : read_all<ClearEpoch>(reply.payload)) {
+          if (reply.status == Status::kOk && epoch > epochs_[space])
+            news_->new_epochs[space] = epochs_[space] = epoch;
+        }
+      });
+    }
+  }
+}
+
+bool Bequest::awaits_keeper() const {
+  const MutexLock lock(news_->mutex);
+  return !news_->new_epochs.empty();
 }
 
 void Bequest::step() {
@@ -61,14 +93,15 @@ void Bequest::step() {
   if (!will_ && drafted_.wait_for(0s) == std::future_status::timeout) return;
   if (!will_) will_ = drafted_.get();
   clock_ += std::min(passed, kLongestStep);
-  const bool deals = clock_ >= *next_round_;
+  if (now >= epochs_due_) follow_clears();
+  const bool deals = clock_ >= *next_round_ && !awaits_keeper();
   for (auto next = heirs_.begin(); next != heirs_.end();) {
     auto& [head, heir] = *next;
     if (heir.ticket == 0 && deals) {
       heir.batch = will_->deal(head);
-      if (!heir.batch.empty()) heir.ticket = lines_.loop().random() | 1;
+      if (!heir.batch.empty()) heir.ask(new_ticket());
     }
-    if (heir.ticket == 0 || now < heir.next_try || offer(head, heir)) {
+    if (now < heir.next_try || offer(head, heir)) {
       ++next;
       continue;
     }
@@ -79,10 +112,21 @@ void Bequest::step() {
   if (deals && std::ranges::none_of(heirs_ | std::views::values, has_batch)) end_round();
 }
 
+// An heir with nothing to answer gets empty offers, so that it does not forget the bequest.
 bool Bequest::offer(Head head, Candidate& heir) {
-  if (heir.tries >= (heir.listens ? kMostTries : kMostTriesUnheard)) return false;
+  if (heir.unheard++ >= (heir.listens ? kMostTries : kMostTriesUnheard)) return false;
+  if (takes_account_ && heir.ticket != 0 && heir.tries >= kMostTriesUnheard) return false;
+  if (!heir.batch.empty() && heir.tries >= kMostTries) {
+    will_->take_back_from(head);
+    heir.batch.clear();
+    heir.ticket = new_ticket();
+    heir.has_answered = false;
+  }
+  if (heir.ticket != 0 && heir.tries == kMostTries)
+    spdlog::warn("head {}'s keeper does not answer. What no other host has room for waits for it", raw(head));
   const Instant now = Instant::clock::now();
-  Bytes note = copy_of(bytes_of(OfferTerms(now - began_, will_->lets_heirs_evict())));
+  Bytes note =
+      copy_of(bytes_of(OfferTerms(now - began_, takes_account_ ? Resort::kAccount : will_->resort())));
   for (const Will::Value& value : heir.batch) {
     const Duration idle = std::max<Duration>(now - value.used, 0s);
     append(note, bytes_of(Heirloom{value.hash, value.space, value.size, idle}));
@@ -91,9 +135,12 @@ bool Bequest::offer(Head head, Candidate& heir) {
   const DeviceSet prompt = lines_.prompt();
   const size_t device = *std::next(members(prompt).begin(), heir.tries++ % static_cast<int>(prompt.count()));
   heir.next_try = now + kTryAgainAfter;
-  lines_.send(device, Op::kLetter, write_letter({.ticket = heir.ticket, .to = {head, kKeepersBox}}, note),
-              this, [this, head](const ReplyView& reply) {
-                if (reply.status == Status::kOk && heirs_.contains(head)) heirs_[head].listens = true;
+  const uint64_t ticket = heir.ticket != 0 ? heir.ticket : new_ticket();
+  lines_.send(device, Op::kLetter, write_letter({.ticket = ticket, .to = {head, kKeepersBox}}, note), this,
+              [this, head](const ReplyView& reply) {
+                if (reply.status != Status::kOk || !heirs_.contains(head)) return;
+                heirs_[head].listens = true;
+                heirs_[head].unheard = 0;
               });
   return true;
 }
@@ -101,23 +148,40 @@ bool Bequest::offer(Head head, Candidate& heir) {
 void Bequest::end_round() {
   const bool more_heirs = !std::ranges::all_of(heirs_ | std::views::values, &Candidate::has_answered);
   const Will::Verdict verdict = will_->end_round(clock_, more_heirs);
-  next_round_ = verdict.pause ? std::optional(clock_ + *verdict.pause) : std::nullopt;
-  std::vector<EntryRef> dropped = verdict.dropped;
+  next_round_ = clock_ + verdict.pause.value_or(0s);
+  // The last ones stay until the keeper has made sure that the drain goes on.
+  std::vector<EntryRef> dropped = verdict.pause ? verdict.dropped : std::vector<EntryRef>();
   if (verdict.lacks_way) {
     // The private ones will be lost in any case.
     for (const Will::Value& value : list_values(index_, false)) dropped.push_back(value.ref);
     if (dropped.empty()) will_->make_way();
   }
+  {
+    const MutexLock lock(news_->mutex);
+    std::ranges::copy(dropped, std::back_inserter(news_->to_evict));
+    std::ranges::copy(verdict.dropped_from_hands, std::back_inserter(news_->dropped_from_hands));
+  }
+  if (!verdict.pause) take_account();
+}
+
+// An heir may have evicted some of what it took, as for hotter values that came later.
+void Bequest::take_account() {
+  if (!std::exchange(takes_account_, true)) {
+    std::erase_if(heirs_, [](const auto& heir) { return !heir.second.has_answered; });
+    for (Candidate& heir : heirs_ | std::views::values) heir.ask(new_ticket());
+  }
+  if (std::ranges::any_of(heirs_, [](const auto& heir) { return heir.second.ticket != 0; })) return;
+  next_round_.reset();
   const MutexLock lock(news_->mutex);
-  news_->to_evict.insert(news_->to_evict.end(), dropped.begin(), dropped.end());
-  if (!verdict.pause) news_->outcome = will_->tally();
+  news_->outcome = will_->tally();
 }
 
 void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
   const auto found = heirs_.find(receipt.from.head);
   if (found == heirs_.end() || found->second.ticket != receipt.ticket || !next_round_ || !will_) return;
   if (!found->second.has_answered) next_round_ = clock_;
-  found->second = {.listens = true, .has_answered = true};
+  found->second = {.next_try = found->second.next_try, .listens = true, .has_answered = true};
+  if (takes_account_ && declines.size() == sizeof(uint32_t)) will_->note_evicted(read_as<uint32_t>(declines));
   // So its blocks go back, and the operator sees progress.
   for (const EntryRef taken : will_->settle(found->first, read_all<Decline>(declines)))
     index_.withdraw(taken);

@@ -12,11 +12,19 @@ namespace tenure::cache {
 
 // What a bequest tells the keeper's thread.
 struct BequestNews {
+  explicit BequestNews(std::vector<NamespaceId> shared) : spaces(std::move(shared)) {}
+
+  const std::vector<NamespaceId> spaces;
   Mutex mutex;
+  // Nothing more is offered until the values of earlier epochs have been erased.
+  std::map<NamespaceId, ClearEpoch> new_epochs ABSL_GUARDED_BY(mutex);
   std::vector<EntryRef> to_evict ABSL_GUARDED_BY(mutex);
+  std::vector<NamespaceId> dropped_from_hands ABSL_GUARDED_BY(mutex);
   std::optional<Will::Tally> outcome ABSL_GUARDED_BY(mutex);
 };
 
+// Until they are back, or removed.
+DeviceSet devices_away(const Lines& lines);
 // Whether all of the value's devices answer, in the eras in which it was stored.
 bool is_within_reach(const Lines& lines, const Location& value);
 
@@ -33,25 +41,40 @@ class Bequest {
 
  private:
   struct Candidate {
+    void ask(uint64_t new_ticket) {
+      ticket = new_ticket;
+      next_try = {};
+      tries = 0;
+    }
+
     uint64_t ticket = 0;  // of the offer that it has, which is repeated until it is answered
     std::vector<Will::Value> batch;
     Instant next_try{};
     int tries = 0;
-    bool listens = false;       // a device has taken a letter for it
-    bool has_answered = false;  // until then its batch is empty
+    int unheard = 0;            // the tries since a device last took a letter for it
+    bool listens = false;       // one has at some time
+    bool has_answered = false;  // until then, and once it has fallen silent, its batch is empty
   };
 
+  uint64_t new_ticket();
+  void follow_clears();
+  bool awaits_keeper() const;
   // False if it has been tried often enough.
   bool offer(Head head, Candidate& heir);
   void end_round();
+  void take_account();
 
   Lines& lines_;
   const Index& index_;
   const std::shared_ptr<BequestNews> news_;
   const Instant began_;
+  const uint64_t first_ticket_ = lines_.loop().random();
   std::future<std::unique_ptr<Will>> drafted_;  // on another thread, since this one must go on answering
   std::unique_ptr<Will> will_;
   std::map<Head, Candidate> heirs_;
+  std::map<NamespaceId, ClearEpoch> epochs_;
+  Instant epochs_due_{};
+  bool takes_account_ = false;  // the last round is over
   Instant stepped_at_ = began_;
   Duration clock_{};                         // it stands while no device answers, or this process is paused
   std::optional<Duration> next_round_ = 0s;  // by that clock, unless it has ended

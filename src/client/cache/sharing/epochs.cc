@@ -17,9 +17,7 @@ Epochs::Epochs(Lines& lines, NamespaceId space, std::optional<size_t> other) : l
   ask(asked & prompt);
 }
 
-Address Epochs::address_on(size_t device) const {
-  return lines_.layout(device).clear_epochs.at(raw(space_) % kClearEpochs);
-}
+Address Epochs::address_on(size_t device) const { return epoch_address(lines_.layout(device), space_); }
 
 void Epochs::ask(DeviceSet devices) {
   for (const size_t device : members(devices)) {

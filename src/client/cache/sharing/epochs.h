@@ -12,6 +12,10 @@
 
 namespace tenure::cache {
 
+inline Address epoch_address(const Layout& layout, NamespaceId space) {
+  return layout.clear_epochs.at(raw(space) % kClearEpochs);
+}
+
 class Epochs {
  public:
   // Asks the first device that answers promptly, since a host that clears may not yet know of the last. It

@@ -6,9 +6,11 @@
 #include <numeric>
 
 #include "client/cache/sharing/bequest.h"
+#include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/inquiry.h"
 #include "client/cache/value_mover.h"
 #include "client/library/grant_reader.h"
+#include "control/pool/policy.h"
 
 namespace tenure::cache {
 namespace {
@@ -17,6 +19,8 @@ constexpr Duration kPatience = 2s;
 constexpr Duration kTimeout = 5s;
 constexpr Duration kPause = 1ms;
 constexpr Duration kPauseForHints = 50ms;
+// A holder writes every second. Shared deletes fail while any value is in hand.
+constexpr Duration kEstateLasts = 10s;
 
 bool is_sound(std::span<const Heirloom> values) {
   uint64_t bytes = 0;
@@ -27,13 +31,33 @@ bool is_sound(std::span<const Heirloom> values) {
   return values.size() <= kMostAsked;
 }
 
-void send_receipt(Lines& lines, size_t device, const Delivery& offer, std::span<const Decline> declines) {
+void send_receipt(Lines& lines, size_t device, const Delivery& offer, ByteView contents) {
   const DeviceSet prompt = lines.prompt();
   if (prompt.none()) return;
   Bytes receipt = copy_of(bytes_of(Ask{Errand::kReceipt}));
-  append(receipt, bytes_of_all(declines));
+  append(receipt, contents);
   lines.send(prompt[device] ? device : *members(prompt).begin(), Op::kLetter,
              write_letter({.ticket = offer.ticket, .to = offer.from}, receipt));
+}
+
+// By what another device knows of their duties.
+bool any_would_grant(Lines& lines, DeviceSet devices) {
+  if (devices.none() || lines.prompt().none()) return devices.any();
+  const size_t witness = *members(lines.prompt()).begin();
+  const Layout& layout = lines.layout(witness);
+  for (const size_t device : members(DeviceSet(devices))) {
+    const uint64_t offset = offsetof(control::ManagersBoard, devices) + device * sizeof(DevicePolicy);
+    const Range range{device < kFirstDevices ? control::ManagersBoard::at(layout, offset)
+                                             : layout.later_devices.at(device - kFirstDevices),
+                      sizeof(DevicePolicy)};
+    lines.send(witness, Op::kLoad, bytes_of(range), &devices, [&devices, device](const ReplyView& reply) {
+      for (const DevicePolicy& policy : read_all<DevicePolicy>(reply.payload))
+        devices[device] = policy.duty.value() == raw(control::Duty::kServing);
+    });
+  }
+  lines.wait();
+  lines.forget(&devices);
+  return devices.any();
 }
 
 }  // namespace
@@ -52,17 +76,29 @@ class Heir::Intake {
       const std::optional<Location> copy = find(place);
       copy ? index_.raise_use(copy->entry, last_use(place)) : lacking.push_back(place);
     }
-    if (!lacking.empty()) fetch(lacking);
+    try {
+      if (!lacking.empty()) fetch(lacking);
+    } catch (const std::exception& error) {
+      // With no receipt, the holder would wait for this host for ever.
+      spdlog::warn("cannot store head {}'s values: {}", raw(offer_.letter.from.head), error.what());
+    }
     publish();
     std::vector<Decline> declined;
     for (size_t place = 0; place < offer_.values.size(); ++place) {
-      if (!find(place)) declined.push_back({static_cast<uint16_t>(place), causes_[place]});
+      if (find(place)) {
+        estate_.taken.push_back(offer_.values[place].hash);
+        let_go(offer_.values[place].hash);
+      } else {
+        declined.push_back({static_cast<uint16_t>(place), causes_[place]});
+      }
     }
     return declined;
   }
 
  private:
-  Instant last_use(size_t place) const { return offer_.written_at - offer_.values[place].idle; }
+  Instant last_use(size_t place) const {
+    return std::max(estate_.began + offer_.terms.elapsed(), Instant()) - offer_.values[place].idle;
+  }
 
   std::optional<Location> find(size_t place) const {
     std::optional<Location> copy = index_.find({offer_.values[place].hash}, Duration::max());
@@ -85,23 +121,56 @@ class Heir::Intake {
     lines_.wait();
     inquire(lines_, heir_.board_, hints, Errand::kGet, sought, offer_.letter.from.head);
     KeeperLink keeper(heir_.agent_socket_);
-    for (size_t at = 0; at < places.size(); ++at) {
-      if (sought[at].finding == Finding::kEnclosed && !store(keeper, places[at], sought[at])) break;
+    for (size_t at = 0; const size_t place : places) {
+      const Sought& got = sought[at];
+      Fetched fetched{std::move(buffers[at++]), got.size, got.digest};
+      const auto held = estate_.in_hand.find(got.asked.hash);
+      const bool is_in_hand = held != estate_.in_hand.end() && held->second.size == offer_.values[place].size;
+      if (!is_in_hand && got.finding != Finding::kEnclosed) continue;
+      if (!store(keeper, place, is_in_hand ? held->second : fetched)) break;
+      if (causes_[place] == Decline::kInHand && !is_in_hand && !hold(got.asked.hash, std::move(fetched)))
+        causes_[place] = Decline::kPoolIsFull;
     }
   }
 
+  bool hold(const KeyHash& hash, Fetched value) {
+    const uint64_t size = value.size;
+    if (estate_.bytes_in_hand >= kOfferBytes || !estate_.in_hand.emplace(hash, std::move(value)).second)
+      return false;
+    estate_.bytes_in_hand += size;
+    return true;
+  }
+
+  void let_go(const KeyHash& hash) {
+    if (const auto held = estate_.in_hand.extract(hash)) estate_.bytes_in_hand -= held.mapped().size;
+  }
+
+  // No value that is offered has a later one. None unless every device has answered.
+  ClearEpoch latest_epoch(NamespaceId space) {
+    const auto [known, is_new] = epochs_.try_emplace(space);
+    if (is_new && lines_.prompt() == lines_.in_pool()) {
+      lines_.compared(space).reset();
+      const std::optional<ClearEpoch> epoch = Epochs(lines_, space).present();
+      if (epoch && lines_.compared(space) == lines_.in_pool()) known->second = *epoch;
+    }
+    return known->second;
+  }
+
   // False if a device has failed it. The keeper abandons a reservation that is left unfinished.
-  bool store(KeeperLink& keeper, size_t place, const Sought& got) {
+  bool store(KeeperLink& keeper, size_t place, const Fetched& got) {
     const Heirloom& value = offer_.values[place];
-    const KeeperRequest request{
-        .verb = Verb::kInherit, .index = index_.header().id, .space = value.space, .patience = kPatience};
-    const WantedForHeirloom wanted{{value.hash, value.size},
-                                   offer_.may_evict ? last_use(place) : Instant::min()};
+    const KeeperRequest request{.verb = Verb::kInherit,
+                                .index = index_.header().id,
+                                .space = value.space,
+                                .patience = kPatience,
+                                .epoch = latest_epoch(value.space)};
+    const WantedForHeirloom wanted{
+        {value.hash, value.size}, offer_.terms.resort() == Resort::kEvict ? last_use(place) : Instant::min()};
     const auto room = keeper.ask<HeirloomsRoom>(request, bytes_of(wanted), kTimeout, interrupted_)[0];
     const std::optional<Location> location = room.reserved ? index_.locate(room.reserved) : std::nullopt;
     if (!room.reserved) causes_[place] = cause_of(room.denial, room_of(value.space, value.size));
     if (!location) return true;
-    const ByteView bytes = got.parts[0];
+    const ByteView bytes(got.bytes.get(), got.size);
     ValueMover<const std::byte>::Value moving{&*location, {&bytes, 1}};
     ValueMover<const std::byte>::move(heir_.worker_, {&moving, 1}, kTimeout, [&] {
       index_.touch_unfinished(room.reserved);
@@ -114,19 +183,29 @@ class Heir::Intake {
 
   Decline::Cause cause_of(Denial denial, uint64_t size) {
     if (denial == Denial::kAtCapacity || denial == Denial::kDrained) return Decline::kNoRoom;
-    // A device that is away may have the room.
-    if (!is_refusal(denial) || (lines_.prompt() | lines_.refusing()) != lines_.in_pool())
-      return Decline::kFailed;
-    if (denial == Denial::kRefused) return Decline::kPoolIsFull;
-    // What is left of a quota may lie on another device, until a manager moves it.
+    const DeviceSet away = devices_away(lines_);
+    if (std::exchange(away_, away) != away) room_is_away_ = any_would_grant(lines_, away);
+    // A holder of 0.5.0 takes any other cause for a lack of room.
+    const Decline::Cause not_yet = offer_.terms.elapsed() == 0s ? Decline::kFailed : Decline::kNotYet;
+    if (room_is_away_) return not_yet;
+    if (!is_refusal(denial)) return Decline::kFailed;
+    const bool holds = denial == Denial::kRefused && offer_.terms.resort() == Resort::kHold;
+    if (!holds && denial != Denial::kAtQuota) return Decline::kPoolIsFull;
+    // A drained device that is away has no part of a quota, but keeps the parts from being added up.
+    if (away.any() ? !holds : !may_fit_quota(size)) return Decline::kNoRoom;
+    if (holds) return Decline::kInHand;
+    return devices_.quota_is_stuck ? not_yet : Decline::kFailed;
+  }
+
+  // What is left of it may lie on another device, until a manager moves it.
+  bool may_fit_quota(uint64_t size) {
     if (!devices_.all_read) {
       poll_until(std::exchange(survey_patience_, 0s), kPause, [this, since = Instant::clock::now()] {
         devices_ = library::GrantReader::survey(heir_.worker_, since);
         return devices_.all_read;
       });
     }
-    const bool may_fit = !devices_.all_read || devices_.quota_left * kBlockBytes >= size;
-    return may_fit ? Decline::kFailed : Decline::kNoRoom;
+    return !devices_.quota_left || *devices_.quota_left * kBlockBytes >= size;
   }
 
   // The holder gives its copies up at the receipt, so others must find these by then. A device that stays
@@ -155,18 +234,36 @@ class Heir::Intake {
   Lines& lines_;
   const Interrupted interrupted_ = lines_.waits().interrupted;
   const Offer& offer_;
+  Estate& estate_ = heir_.estate_for(offer_);
   std::vector<Decline::Cause> causes_;  // by place, for those that it turns out to lack
+  std::map<NamespaceId, ClearEpoch> epochs_;
+  DeviceSet away_;
+  bool room_is_away_ = false;
   library::GrantReader::Devices devices_;
   Duration survey_patience_ = kPatience;
 };
 
 // A bequest's offers are all dated from its quickest. If each were dated by its own arrival, a slow one's
 // values would seem newer than they are, and evict those of an earlier offer.
-Instant Heir::time_of_writing(Head holder, OfferTerms terms, bool is_first) {
-  const Instant latest = Instant::clock::now() - terms.elapsed();
-  Instant& began = bequests_began_.try_emplace(holder, latest).first->second;
-  began = is_first || terms.elapsed() == 0s ? latest : std::min(began, latest);
-  return std::max(began + terms.elapsed(), Instant());
+Heir::Estate& Heir::estate_for(const Offer& offer) {
+  const uint32_t bequest = bequest_of(offer.letter.ticket);
+  const auto [found, is_new] = estates_.try_emplace(offer.letter.from.head);
+  Estate& estate = found->second;
+  if (is_new || estate.bequest != bequest)
+    estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
+  estate.began = std::min(estate.began, offer.came_at - offer.terms.elapsed());
+  estate.silent_for = 0s;
+  return estate;
+}
+
+uint32_t Heir::count_evicted(Estate& estate) const {
+  // Others have been deleted, or passed on again.
+  const uint64_t most = index_.header().evictions - estate.evictions_before;
+  if (most == 0) return 0;
+  std::ranges::sort(estate.taken);  // since an offer may be repeated
+  const auto is_gone = [this](const KeyHash& hash) { return !index_.find({hash}, Duration::max()); };
+  estate.taken.erase(std::ranges::unique(estate.taken).begin(), estate.taken.end());
+  return std::min<uint64_t>(most, std::ranges::count_if(estate.taken, is_gone));
 }
 
 void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
@@ -178,10 +275,9 @@ void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
   } catch (const std::system_error&) {
     return;
   }
-  const Instant written_at = time_of_writing(letter.from.head, terms, values.empty());
   const std::lock_guard lock(mutex_);
   std::erase_if(offers_, [&](const Offer& offer) { return offer.letter.from.head == letter.from.head; });
-  offers_.push_back({device, letter, std::move(values), written_at, terms.may_evict()});
+  offers_.push_back({device, letter, std::move(values), terms});
   index_.header().inherits = 1;
   offered_.notify_one();
 }
@@ -189,28 +285,45 @@ void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
 void Heir::decline(Lines& lines, size_t device, const Delivery& letter, ByteView note) {
   std::vector<Decline> all(std::min((note.size() - sizeof(OfferTerms)) / sizeof(Heirloom), kMostAsked));
   for (uint16_t place = 0; Decline & each : all) each = {place++, Decline::kNoRoom};
-  send_receipt(lines, device, letter, all);
+  send_receipt(lines, device, letter, bytes_of_all(all));
+}
+
+void Heir::answer(const Offer& offer, const Interrupted& interrupted) {
+  try {
+    const Switchboard::Borrowed lines = board_.borrow(worker_, interrupted);
+    lines->begin({kPatience, kTimeout, interrupted});
+    if (offer.terms.resort() == Resort::kAccount) {
+      send_receipt(*lines, offer.device, offer.letter, bytes_of(count_evicted(estate_for(offer))));
+    } else if (lines->prompt().any()) {
+      send_receipt(*lines, offer.device, offer.letter, bytes_of_all(Intake(*this, *lines, offer).run()));
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot take over head {}'s values: {}", raw(offer.letter.from.head), error.what());
+  }
 }
 
 void Heir::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "heir");
   const Interrupted interrupted = [stop] { return stop.stop_requested(); };
   const auto has_work = [this] {
-    index_.header().inherits = offers_.empty() ? 0 : 1;
+    const auto has_in_hand = [](const auto& estate) { return !estate.second.in_hand.empty(); };
+    index_.header().inherits = !offers_.empty() || std::ranges::any_of(estates_, has_in_hand) ? 1 : 0;
     return !offers_.empty();
   };
-  for (std::unique_lock lock(mutex_); offered_.wait(lock, stop, has_work) && !interrupted(); lock.lock()) {
+  for (Instant looked_at = Instant::clock::now(); !interrupted();) {
+    // This process's own pauses do not count.
+    const Instant now = Instant::clock::now();
+    const Duration passed = std::min(now - std::exchange(looked_at, now), kPatience);
+    for (auto& [holder, estate] : estates_) estate.silent_for += passed;
+    std::erase_if(estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
+    std::unique_lock lock(mutex_);
+    if (!(estates_.empty() ? offered_.wait(lock, stop, has_work)
+                           : offered_.wait_for(lock, stop, kPatience, has_work)))
+      continue;
     const Offer offer = std::move(offers_.front());
     offers_.pop_front();
     lock.unlock();
-    try {
-      const Switchboard::Borrowed lines = board_.borrow(worker_, interrupted);
-      lines->begin({kPatience, kTimeout, interrupted});
-      if (lines->prompt().any())
-        send_receipt(*lines, offer.device, offer.letter, Intake(*this, *lines, offer).run());
-    } catch (const std::exception& error) {
-      spdlog::warn("cannot take over head {}'s values: {}", raw(offer.letter.from.head), error.what());
-    }
+    if (!interrupted()) answer(offer, interrupted);
   }
 }
 

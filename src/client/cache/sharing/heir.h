@@ -27,19 +27,36 @@ class Heir {
     size_t device = 0;
     Delivery letter;
     std::vector<Heirloom> values;
-    Instant written_at;  // by this host's clock
-    bool may_evict = false;
+    OfferTerms terms;
+    Instant came_at = Instant::clock::now();
+  };
+  struct Fetched {
+    std::unique_ptr<std::byte[]> bytes;  // NOLINT(*-avoid-c-arrays)
+    uint64_t size = 0;
+    uint64_t digest = 0;
+  };
+  // What it has of one bequest.
+  struct Estate {
+    uint32_t bequest = 0;
+    Instant began = Instant::max();  // by this host's clock
+    Duration silent_for{};
+    uint64_t evictions_before = 0;
+    std::vector<KeyHash> taken;
+    std::map<KeyHash, Fetched> in_hand;
+    uint64_t bytes_in_hand = 0;
   };
   class Intake;
 
-  Instant time_of_writing(Head holder, OfferTerms terms, bool is_first);
+  Estate& estate_for(const Offer& offer);
+  uint32_t count_evicted(Estate& estate) const;
+  void answer(const Offer& offer, const Interrupted& interrupted);
   void run(const std::stop_token& stop);
 
   const std::filesystem::path agent_socket_;
   Worker& worker_;
   const Index& index_;
   Switchboard board_;
-  std::map<Head, Instant> bequests_began_;  // for the thread that calls offer()
+  std::map<Head, Estate> estates_;  // for its own thread
 
   std::mutex mutex_;
   std::condition_variable_any offered_;

@@ -38,15 +38,26 @@ struct AskedKey {
   bool takes(uint64_t size) const { return size >= least && size <= most; }
 };
 
+// What an heir may do for a value that finds no free room.
+enum class Resort : uint8_t {
+  kEvict,  // older values
+  kNone,
+  kHold,     // keep its bytes in hand, so that the holder can free its blocks first
+  kAccount,  // no values follow. The receipt is the number (4 bytes) of those taken that were evicted since
+};
+
+// The tickets of a bequest's offers have this in common, unless a keeper of 0.5.0 sends them.
+constexpr uint32_t bequest_of(uint64_t ticket) { return ticket >> 32; }
+
 // In place of an Ask. Heirlooms follow. A keeper of 0.5.0 sends no time, and lets its heirs evict.
 class OfferTerms {
  public:
   OfferTerms() = default;
-  OfferTerms(Duration elapsed, bool may_evict)
-      : bits_(static_cast<uint64_t>(elapsed.count()) << 1 | (may_evict ? 0 : 1)) {}
+  OfferTerms(Duration elapsed, Resort resort)
+      : bits_(static_cast<uint64_t>(elapsed.count()) << 2 | raw(resort)) {}
 
-  Duration elapsed() const { return Duration(bits_ >> 1); }  // since the bequest began
-  bool may_evict() const { return (bits_ & 1) == 0; }        // older values
+  Duration elapsed() const { return Duration(bits_ >> 2); }  // since the bequest began
+  Resort resort() const { return static_cast<Resort>(bits_ & 3); }
 
  private:
   [[maybe_unused]] Errand errand_ = Errand::kInherit;
@@ -67,6 +78,8 @@ struct Decline {
     kFailed,  // so it is worth another try
     kNoRoom,
     kPoolIsFull,  // so the holder's own blocks may be the room
+    kNotYet,      // a device or a manager is away, and may bring room
+    kInHand,      // see Resort::kHold
   };
 
   uint16_t place = 0;  // in the offer

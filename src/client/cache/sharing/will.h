@@ -3,6 +3,7 @@
 //
 // It works in rounds. In each, every heir is offered what is left, the most recently used first, and one
 // batch at a time, so the quick ones take more. Heirs may evict only once a round has found no free room.
+// In a full pool they take the values of a few blocks in hand, and those blocks are the room for the rest.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -25,32 +26,43 @@ class Will {
     Instant used;
     absl::InlinedVector<ValuePiece, 2> pieces;
   };
-  enum class Condition : uint8_t { kReadable, kOutOfReach, kGone };
+  enum class Condition : uint8_t {
+    kReadable,
+    kAway,  // until its device is back, or removed
+    kOutOfReach,
+    kGone,
+  };
   using Examine = std::function<Condition(const Value&)>;
   struct Tally {
     uint32_t passed_on = 0;
     uint32_t without_room = 0;
     uint32_t out_of_reach = 0;  // the value was, or an heir that may have had room
+    uint32_t evicted = 0;       // by their heirs. They count as without room
   };
 
   Will(std::span<const Value> values, Examine examine);
 
   // Empty if this round has no more for that heir. REQUIRES: it has no batch.
   std::vector<Value> deal(Head head);
-  bool lets_heirs_evict() const { return evicts_; }
-  // Ends the heir's batch. Returns what it has taken.
+  Resort resort() const { return resort_; }
+  // Ends the heir's batch. Returns what it has taken, or has in hand.
   std::vector<EntryRef> settle(Head head, std::span<const Decline> declines);
+  // Its batch is for the others.
+  void take_back_from(Head head);
   void give_up_on(Head head);
+  // So many of the values that were passed on have had to go after all.
+  void note_evicted(uint32_t count);
 
   struct Verdict {
     std::optional<Duration> pause;  // before the next round, if there is one
     bool lacks_way = false;         // the heirs need the very blocks that this host holds
     std::vector<EntryRef> dropped;  // to make way
+    std::vector<NamespaceId> dropped_from_hands;
   };
   // `now` should stand still in an outage. While `more_heirs` may turn up, nothing is evicted or given up.
   // REQUIRES: no heir has a batch, or can be dealt one.
   Verdict end_round(Duration now, bool more_heirs);
-  // Empties the coldest blocks next. Heirs may evict for their values, and what none takes is dropped.
+  // Empties the coldest blocks next. Heirs hold their values or else evict for them, and the rest is dropped.
   void make_way();
   const Tally& tally() const { return tally_; }
 
@@ -60,7 +72,9 @@ class Will {
     Value value;
     Fate fate = Fate::kWaits;
     bool has_failed = false;
+    bool is_unreadable = false;
     bool is_in_the_way = false;
+    std::optional<Head> in_hand_of;
   };
   // It also holds for all values of that namespace that are no smaller and no newer.
   struct Refusal {
@@ -81,20 +95,25 @@ class Will {
     bool learned = false;  // of a refusal that lasts
     bool failed = false;
     bool found_pool_full = false;
+    bool awaits_room = false;
   };
 
   Verdict judge(const Round& round, Duration now, bool more_heirs);
-  void let_heirs_evict(bool evicts);
+  bool is_for(Head head, const Item& item) const;
+  bool can_be_offered(Item& item);
+  void resort_to(Resort resort);
   void order_by_use();
   void order_by_blocks();
-  bool give_up(const Item& item);  // false if it is gone anyway
+  // Spares those whose device is away.
+  void give_up(bool only_in_the_way, Verdict& verdict);
 
   const Examine examine_;
   std::vector<Item> items_;
   std::map<Head, Taker> takers_;
   Round round_;
   Tally tally_;
-  bool evicts_ = false;
+  Resort resort_ = Resort::kNone;
+  bool all_are_in_hand_ = false;
   bool has_lost_an_heir_ = false;
   bool is_ordered_by_blocks_ = false;
   bool makes_way_ = false;

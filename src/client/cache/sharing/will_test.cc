@@ -1,7 +1,6 @@
 // Bequests to real stores, with a seed choosing who acts next, and what fails.
 #include "client/cache/sharing/will.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -31,6 +30,7 @@ struct TestHeir : TestCache {
   std::vector<Will::Value> own;
   std::vector<Will::Value> batch;
   size_t done = 0;
+  uint64_t bytes_in_hand = 0;
   std::vector<Decline> declines;
 };
 
@@ -78,8 +78,12 @@ class Drain {
     const auto place = static_cast<uint16_t>(heir.done++);
     if (random() % 16 == 0) {
       heir.declines.push_back({place, Decline::kFailed});
-    } else if (const std::optional<Denial> denial = heir.take(heir.batch[place], will.lets_heirs_evict())) {
-      heir.declines.push_back({place, denial == Denial::kRefused ? Decline::kPoolIsFull : Decline::kNoRoom});
+    } else if (const std::optional<Denial> denial =
+                   heir.take(heir.batch[place], will.resort() == Resort::kEvict)) {
+      const bool holds = will.resort() == Resort::kHold && heir.bytes_in_hand < kOfferBytes;
+      const Decline::Cause if_full = holds ? Decline::kInHand : Decline::kPoolIsFull;
+      heir.declines.push_back({place, denial == Denial::kRefused ? if_full : Decline::kNoRoom});
+      if (heir.declines.back().cause == Decline::kInHand) heir.bytes_in_hand += heir.batch[place].size;
     }
     if (heir.done < heir.batch.size()) return;
     for (const EntryRef taken : will.settle(static_cast<Head>(at), std::exchange(heir.declines, {}))) {
@@ -189,17 +193,12 @@ Survival drain_full_pool(uint64_t size) {
   return {values.size(), will.tally().passed_on, heir.store->values()};
 }
 
-TEST(Will, LosesLittleInAFullPoolWhateverTheOrderOfUse) {
+TEST(Will, LosesNothingInAFullPoolWhateverTheOrderOfUse) {
   for (const uint64_t size : {240'000, 658'432, 3'271'557}) {
     const Survival values = drain_full_pool(size);
-    EXPECT_GE(values.kept, values.before * 15 / 16) << size;
+    EXPECT_EQ(values.kept, values.before) << size;
+    EXPECT_EQ(values.kept, values.passed_on) << size;
   }
-}
-
-// A known issue. A hot value that makes way evicts a colder one that was passed on.
-TEST(Will, ExpectedToFailCountsOnlyWhatHeirsKeepInAFullPool) {
-  const Survival values = drain_full_pool(3'271'557);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(values.kept, values.passed_on), "");
 }
 
 TEST(Store, EvictsWholeBlocksOfSmallValuesForALargeHeirloom) {
