@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -124,7 +125,10 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
         heads = stayers if value.head in leavers else [value.head]
         assert any(older_bytes(head, value) < 2 * LARGEST for head in heads), key
     for head, counts in said.items():
-        assert counts["dropped_out_of_reach"] == 0 and counts["dropped_without_room"] == stats[head].evictions
+        log = (cluster.runtime / f"host-{head}.cache.log").read_text()
+        by_heirs = sum(map(int, re.findall(r"(\d+) were evicted by their heirs", log)))
+        assert counts["dropped_without_room"] == stats[head].evictions + by_heirs <= len(gone)
+        assert counts["dropped_out_of_reach"] == 0
         own = sum(value.head == head for value in ledger.values.values())
         assert counts["passed_on"] + counts["dropped_without_room"] >= own
     cluster.audit()
