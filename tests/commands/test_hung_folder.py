@@ -36,13 +36,15 @@ def test_a_manager_answers_scrapes_and_probes(configure):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="`up` reads the folder on the thread that restarts daemons", raises=AssertionError)
-def test_up_restarts_a_daemon(configure):
+@pytest.mark.parametrize("file", ["cluster.toml", ".runtime"])
+def test_up_restarts_a_daemon(configure, file):
     cluster = configure().up()
     agent, pid = wait_ready(address(cluster, "host", 1)), pids(cluster)[-1]
     supervisor = supervisor_of(cluster)
-    with hanging(cluster.dir / "cluster.toml"):
+    with hanging(cluster.dir / file):
         watch(lambda: re.search(rf"-> LEASE .* {supervisor} ", Path("/proc/locks").read_text()), 5)
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not is_running(pid))
         assert watch(lambda: get(agent, "/healthz")[0] == 200, 3)
+    wait_until(lambda: not (cluster.runtime / "stand-in").exists())
+    wait_until(lambda: cluster.host(1)["state"] == "live")

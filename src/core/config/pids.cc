@@ -30,16 +30,12 @@ Path spare_file(const Path& dir) {
   return dir / fmt::format("{}{}-{}-{}", kSparePrefix, boot_id().substr(0, 8), folder.st_dev, folder.st_ino);
 }
 
-// Not synced, because a slow disk must not hold up a restart, and the list means nothing after a boot.
-bool write_spare(const Path& dir, std::string_view text) {
-  try {
-    const Path draft = dir / fmt::format("{}new", kSparePrefix);
-    write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), text, draft);
-    rename(draft, spare_file(dir));
-    return true;
-  } catch (const std::system_error&) {
-    return false;
+std::string format_pids(const Pids& pids) {
+  std::string text = fmt::format("{}\n", kFormat);
+  for (const auto& [daemon, process] : pids.processes) {
+    text += fmt::format("{} {} {} {}\n", raw(daemon.kind), daemon.index, process.pid, process.started);
   }
+  return text;
 }
 
 Pids parse_pids(const std::optional<std::string>& text, const Path& name) {
@@ -93,15 +89,20 @@ Pids read_pids_in(const Path& runtime, const Accounts& accounts) {
   return parse_pids(accounts.read(runtime / kPidsFile), runtime / kPidsFile);
 }
 
+// Not synced, because a slow disk must not hold up a restart, and the list means nothing after a boot.
+bool write_spare_pids(const Path& dir, const Pids& pids) try {
+  const Path draft = dir / fmt::format("{}new", kSparePrefix);
+  write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), format_pids(pids), draft);
+  rename(draft, spare_file(dir));
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
 // Either list will do, so the cluster runs on with a full disk or with a full tmpfs.
-void publish_pids(const Path& dir, const Path& runtime, const Pids& pids) {
-  std::string text = fmt::format("{}\n", kFormat);
-  for (const auto& [daemon, process] : pids.processes) {
-    text += fmt::format("{} {} {} {}\n", raw(daemon.kind), daemon.index, process.pid, process.started);
-  }
-  const bool has_spare = write_spare(dir, text);
+void publish_pids(const Path& runtime, const Pids& pids, bool has_spare) {
   try {
-    replace_file(runtime / kPidsFile, text);
+    replace_file(runtime / kPidsFile, format_pids(pids));
   } catch (const std::system_error&) {
     if (!has_spare) throw;
     remove(runtime / kPidsFile);  // readers would prefer it, and it is out of date

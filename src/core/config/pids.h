@@ -41,7 +41,8 @@ struct Pids {
 // `dir` is the cluster's folder.
 Pids read_pids(const Path& dir);
 Pids read_pids_in(const Path& runtime, const Accounts& accounts);  // of whichever cluster has that folder
-void publish_pids(const Path& dir, const Path& runtime, const Pids& pids);
+bool write_spare_pids(const Path& dir, const Pids& pids);          // false if it cannot
+void publish_pids(const Path& runtime, const Pids& pids, bool has_spare);
 bool are_pids_published(const Path& dir);  // false once the runtime folder has been removed
 void remove_spare_pids(const Path& dir);   // the copy in the cluster's folder
 

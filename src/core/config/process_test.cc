@@ -63,7 +63,7 @@ TEST(Pids, OpensTheSampleAndNoOtherVersion) {
   replace_file(file, sample);
   const Pids pids = read_pids(scratch.dir());
   EXPECT_EQ(pids.processes.at({Kind::kAgent, 12}).pid, 4116);
-  publish_pids(scratch.dir(), file.parent_path(), pids);
+  publish_pids(file.parent_path(), pids, write_spare_pids(scratch.dir(), pids));
   EXPECT_EQ(read_file(file), sample);
 
   replace_file(file, "tenure-pids-2\n");

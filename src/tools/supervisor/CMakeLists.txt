@@ -1,1 +1,1 @@
-tenure_component(supervisor tenure_cluster spdlog::spdlog)
+tenure_component(supervisor tenure_cluster tenure_net spdlog::spdlog)

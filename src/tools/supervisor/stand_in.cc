@@ -5,15 +5,21 @@
 
 namespace tenure::supervisor {
 
-// None is forgotten, since a move may be removing them.
-void StandIn::remember_keys(const cluster::Config& config) {
+StandIn::Keys StandIn::read_keys(const cluster::Path& folder) {
+  Keys keys;
   std::error_code gone;
-  for (const cluster::Path& file : std::filesystem::directory_iterator(config.keys, gone)) {
+  for (const cluster::Path& file : std::filesystem::directory_iterator(folder, gone)) {
     try {
-      if (file.extension() == ".key") keys_[file.filename()] = cluster::read_key(file, "that key");
+      if (file.extension() == ".key") keys[file.filename()] = cluster::read_key(file, "that key");
     } catch (const std::runtime_error&) {  // the daemon that needs it will say why
     }
   }
+  return keys;
+}
+
+// None is forgotten, since a move may be removing them.
+void StandIn::remember(const Keys& keys) {
+  for (const auto& [name, key] : keys) keys_[name] = key;
 }
 
 const cluster::Path& StandIn::write(cluster::Config config) const {

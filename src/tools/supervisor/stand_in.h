@@ -14,8 +14,9 @@ class StandIn {
 
   const cluster::Path& dir() const { return dir_; }
 
-  // Call it while the folder is there.
-  void remember_keys(const cluster::Config& config);
+  using Keys = std::map<cluster::Path, cluster::HeadKey>;  // by the file's name
+  static Keys read_keys(const cluster::Path& folder);
+  void remember(const Keys& keys);
 
   // Returns the folder.
   const cluster::Path& write(cluster::Config config) const;
@@ -25,7 +26,7 @@ class StandIn {
 
  private:
   const cluster::Path dir_;
-  std::map<cluster::Path, cluster::HeadKey> keys_;  // by the file's name
+  Keys keys_;
 };
 
 }  // namespace tenure::supervisor

@@ -90,6 +90,20 @@ size_t stop_daemons(const cluster::Pids& pids) {
   return stopped;
 }
 
+struct Found {
+  Path dir;  // empty if none has a cluster.toml
+  std::string text;
+};
+
+// A move to another file system leaves the folder that was held empty, or deletes it.
+Found find_config(std::span<const Path> places, const Path& stand_in) {
+  for (std::error_code gone; const Path& dir : places) {
+    if (!dir.empty() && dir != stand_in && exists(dir / cluster::kConfigFile, gone))
+      return {dir, read_file(dir / cluster::kConfigFile)};
+  }
+  return {};
+}
+
 // A daemon must start although the folder's disk is full or read-only.
 Path writable_output(const Path& dir, const Path& runtime, DaemonId daemon) {
   Path file = output_file(dir, daemon);
@@ -129,7 +143,7 @@ Supervisor::Supervisor(cluster::Config config)
   // A takeover that cannot write its files must fail before it stops anything.
   cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
-  cluster::publish_pids(config_.dir, default_runtime_, cluster::read_pids(config_.dir));
+  publish(cluster::read_pids(config_.dir));
   if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
     took_over_ = true;
@@ -151,20 +165,37 @@ Supervisor::~Supervisor() {
   }
 }
 
+void Supervisor::enter(Phase phase) {
+  phase_ = phase;
+  if (phase == Phase::kRunning) disk_.lose_patience();
+}
+
 void Supervisor::adopt_config() {
-  cluster::PortPicker().reserve(config_);
-  cluster::tie_runtime_folder(config_.dir, default_runtime_);
+  disk_.run([ports = cluster::PortPicker(), config = config_, runtime = default_runtime_]() mutable {
+    ports.reserve(config);
+    cluster::tie_runtime_folder(config.dir, runtime);
+  });
   const std::set<DaemonId> wanted = daemons_of(config_);
   for (const DaemonId daemon : wanted) supervised_.try_emplace(daemon);
   // A device's memory stays, since the edit may be a mistake. `device remove` frees it.
   stop_each([&wanted](DaemonId daemon) { return !wanted.contains(daemon); });
   for (const auto& [daemon, entry] : supervised_) {
     if (wanted.contains(daemon)) continue;
-    spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
+    disk_.say(spdlog::level::info, fmt::format("{} has left {}", name_of(daemon), cluster::kConfigFile));
     pids_.processes.erase(daemon);
   }
   std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
-  cluster::publish_pids(config_.dir, default_runtime_, pids_);
+  publish(pids_);
+}
+
+void Supervisor::publish(const cluster::Pids& pids) {
+  bool has_spare = false;
+  try {
+    has_spare = disk_.run([dir = config_.dir, pids] { return cluster::write_spare_pids(dir, pids); });
+  } catch (const FolderHangs&) {
+    folder_is_usable_ = false;
+  }
+  cluster::publish_pids(default_runtime_, pids, has_spare);
 }
 
 void Supervisor::stop_each(const std::function<bool(DaemonId)>& is_chosen) const {
@@ -179,41 +210,42 @@ void Supervisor::follow_config(Instant now) {
   if (now < next_reading_) return;
   std::error_code gone;
   const Path held = std::filesystem::read_symlink(path_of(folder_.get()), gone);
-  // A move to another file system leaves the folder that is held here empty, or deletes it.
-  const auto has_config = [&](const Path& dir) {
-    return !dir.empty() && dir != stand_in_.dir() && exists(dir / cluster::kConfigFile, gone);
-  };
   const std::array places = {held, config_.dir, cluster::home_of(default_runtime_, accounts_)};
-  const auto dir = std::ranges::find_if(places, has_config);
   const bool was_usable = std::exchange(folder_is_usable_, false);
-  if (dir == places.end()) return;
   try {
-    std::string text = read_file(*dir / cluster::kConfigFile);
-    if (!was_usable || *dir != held || held != config_.dir || text != text_) {
-      if (*dir != held) take_hold_of(*dir, text);
-      // First, or whatever stands at the old path by now could make this folder seem a copy.
-      if (*dir != config_.dir) cluster::tie_runtime_folder(*dir, default_runtime_);
-      switch_to(cluster::parse_config(*dir, text));
+    Found found = disk_.run([places, stand_in = stand_in_.dir()] { return find_config(places, stand_in); });
+    if (found.dir.empty()) return;
+    if (!was_usable || found.dir != held || held != config_.dir || found.text != text_) {
+      if (found.dir != held) take_hold_of(found.dir, found.text);
+      switch_to(disk_.run([found, before = config_.dir, runtime = default_runtime_] {
+        // First, or whatever stands at the old path by now could make this folder seem a copy.
+        if (found.dir != before) cluster::tie_runtime_folder(found.dir, runtime);
+        return cluster::parse_config(found.dir, found.text);
+      }));
       stand_in_.remove();
     }
-    text_ = std::move(text);
+    text_ = std::move(found.text);
     folder_is_usable_ = true;
     failure_.clear();
   } catch (const std::exception& error) {
     next_reading_ = now + kLookInterval;
     if (std::exchange(failure_, error.what()) != error.what()) {
-      spdlog::error("carrying on with the settings as they were: {}", failure_);
+      disk_.say(spdlog::level::err, "carrying on with the settings as they were: " + failure_);
     }
   }
 }
 
 // Only the path says that this is the cluster's folder, and another cluster's may have been put there.
 void Supervisor::take_hold_of(const Path& dir, std::string_view text) {
-  const Path runtime = cluster::default_runtime_folder(dir);
-  if ((runtime == default_runtime_ || !cluster::is_in_use(runtime)) &&
-      (pool_name_ == 0 || cluster::parse_config(dir, text).pool_name() == pool_name_)) {
-    folder_ = open_file(dir, O_PATH);
-    cluster::tie_runtime_folder(dir, default_runtime_);
+  Fd folder = disk_.run([dir, text = std::string(text), own = default_runtime_, name = pool_name_] {
+    const Path runtime = cluster::default_runtime_folder(dir);
+    if (runtime != own && cluster::is_in_use(runtime)) return Fd();
+    if (name != 0 && cluster::parse_config(dir, text).pool_name() != name) return Fd();
+    return open_file(dir, O_PATH);
+  });
+  if (folder) {
+    folder_ = std::move(folder);
+    disk_.run([dir, own = default_runtime_] { cluster::tie_runtime_folder(dir, own); });
     return;
   }
   // The daemons would follow that cluster's settings, and write among its files.
@@ -230,7 +262,8 @@ void Supervisor::switch_to(cluster::Config config) {
   // They would go on writing under the old path. A restart costs no claim, but workers could not follow
   // sockets that have moved with the folder.
   if (config_.dir != before.dir && config_.runtime == before.runtime) {
-    spdlog::info("the folder has moved to {}; restarting the daemons there", config_.dir.string());
+    disk_.say(spdlog::level::info,
+              fmt::format("the folder has moved to {}; restarting the daemons there", config_.dir.string()));
     for (auto& [daemon, entry] : supervised_) entry.is_astray = true;
   }
   adopt_config();
@@ -241,14 +274,25 @@ void Supervisor::restore_runtime_folder(Instant now) {
   if (now < next_look_ || config_.dir == stand_in_.dir()) return;
   next_look_ = now + kLookInterval;
   try {
-    if (cluster::are_pids_published(config_.dir) || !exists(config_.dir / cluster::kConfigFile)) return;
-    if (!exists(default_runtime_)) spdlog::warn("{} was removed; making it again", default_runtime_.string());
-    cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
-    cluster::tie_runtime_folder(config_.dir, default_runtime_);
-    adopt_config();
+    const bool was_gone = disk_.run([dir = config_.dir, runtime = default_runtime_] {
+      if (cluster::are_pids_published(dir) || !exists(dir / cluster::kConfigFile)) return false;
+      if (!exists(runtime)) spdlog::warn("{} was removed; making it again", runtime.string());
+      cluster::make_runtime_folder({.dir = dir, .runtime = runtime});
+      cluster::tie_runtime_folder(dir, runtime);
+      return true;
+    });
+    if (was_gone) adopt_config();
+  } catch (const FolderHangs&) {
+    folder_is_usable_ = false;
   } catch (const std::exception& error) {
-    spdlog::error("{}", error.what());
+    disk_.say(spdlog::level::err, error.what());
   }
+}
+
+void Supervisor::remember_keys() try {
+  stand_in_.remember(disk_.run(std::bind_front(StandIn::read_keys, config_.keys)));
+} catch (const FolderHangs&) {
+  folder_is_usable_ = false;
 }
 
 void Supervisor::tend(Instant now) {
@@ -265,20 +309,34 @@ void Supervisor::tend(Instant now) {
   // Managers last, or they would count the silence of hosts whose agents are yet to be started.
   std::ranges::stable_partition(due, [](DaemonId daemon) { return daemon.kind != Kind::kManager; });
   for (const DaemonId daemon : due) launch(daemon, supervised_.at(daemon), now);
-  if (!due.empty() && folder_is_usable_) stand_in_.remember_keys(config_);
+  if (!due.empty() && folder_is_usable_) remember_keys();
 }
 
 bool Supervisor::has_given_up(DaemonId daemon) const {
   return !supervised_.contains(daemon) || supervised_.at(daemon).start == Instant::max();
 }
 
+// Returns the folder from which it starts. One that can be read may still hang at a write.
+Path Supervisor::prepare_start(DaemonId daemon, Supervised& entry) {
+  entry.is_astray = !folder_is_usable_ && phase_ == Phase::kRunning;
+  try {
+    if (!entry.is_astray) {
+      entry.output = disk_.run(std::bind_front(writable_output, config_.dir, default_runtime_, daemon));
+      return config_.dir;
+    }
+  } catch (const FolderHangs&) {
+    folder_is_usable_ = false;
+    entry.is_astray = true;
+  }
+  entry.output = writable_output(stand_in_.write(config_), default_runtime_, daemon);
+  return stand_in_.dir();
+}
+
 void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
   const Spelling& spelling = kSpellings.at(raw(daemon.kind));
   entry.start = now;
   try {
-    entry.is_astray = !folder_is_usable_ && phase_ == Phase::kRunning;
-    const Path dir = entry.is_astray ? stand_in_.write(config_) : config_.dir;
-    entry.output = writable_output(dir, default_runtime_, daemon);
+    const Path dir = prepare_start(daemon, entry);
     std::vector<std::string> argv = {
         cluster::own_executable(),    std::string(spelling.command), "--dir", dir,
         std::string(spelling.option), std::to_string(daemon.index)};
@@ -290,13 +348,13 @@ void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
     }
     entry.child = cluster::Child(argv, options);
     pids_.processes[daemon] = cluster::Process::of(entry.child->pid());
-    cluster::publish_pids(config_.dir, default_runtime_, pids_);
+    publish(pids_);
   } catch (const std::system_error& error) {
     if (phase_ != Phase::kRunning) {
       entry.start = Instant::max();
       throw;
     }
-    spdlog::error("{}: {}", name_of(daemon), error.what());
+    disk_.say(spdlog::level::err, fmt::format("{}: {}", name_of(daemon), error.what()));
     if (!entry.child) postpone(entry, now);
   }
 }
@@ -308,7 +366,8 @@ void Supervisor::ended(DaemonId daemon, Supervised& entry, int status, Instant n
     throw std::runtime_error(fmt::format("{} could not start; {} ends:\n{}", name_of(daemon),
                                          entry.output.string(), last_line(entry.output)));
   }
-  spdlog::warn("{} ended with status {}; restarting it", name_of(daemon), status);
+  disk_.say(spdlog::level::warn,
+            fmt::format("{} ended with status {}; restarting it", name_of(daemon), status));
   postpone(entry, now);
 }
 

@@ -7,6 +7,7 @@
 #include "core/base/system.h"
 #include "core/config/pids.h"
 #include "core/config/process.h"
+#include "tools/supervisor/folder_thread.h"
 #include "tools/supervisor/held_memory.h"
 #include "tools/supervisor/stand_in.h"
 
@@ -21,7 +22,7 @@ class Supervisor {
 
   // Only devices are started at first: whoever answers in their place must not meet our agents and managers.
   enum class Phase : uint8_t { kStartingDevices, kStartingAll, kRunning };
-  void enter(Phase phase) { phase_ = phase; }
+  void enter(Phase phase);
 
   // Does what is due. Call it often. Until kRunning, throws if a daemon gives up, with the daemon's reason.
   // Later calls go on without that one.
@@ -42,15 +43,19 @@ class Supervisor {
   };
 
   void adopt_config();
+  void publish(const cluster::Pids& pids);
   void stop_each(const std::function<bool(cluster::DaemonId)>& is_chosen) const;
   void follow_config(Instant now);
   void take_hold_of(const cluster::Path& dir, std::string_view text);
   void switch_to(cluster::Config config);
   void restore_runtime_folder(Instant now);
+  void remember_keys();
+  cluster::Path prepare_start(cluster::DaemonId daemon, Supervised& entry);
   void launch(cluster::DaemonId daemon, Supervised& entry, Instant now);
   void ended(cluster::DaemonId daemon, Supervised& entry, int status, Instant now);
   static void postpone(Supervised& entry, Instant now);
 
+  FolderThread disk_;
   cluster::Config config_;
   Fd folder_;                         // tells where the folder is, once it has been moved
   const cluster::Accounts accounts_;  // as at the start, since the folder may be gone
