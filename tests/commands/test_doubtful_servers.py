@@ -7,6 +7,7 @@ import pytest
 
 from faults import dead
 from harness import TENURE, kept_claim, run, wait_until
+from monitoring import address, get, wait_ready
 
 
 def await_state(rack, state):
@@ -16,11 +17,17 @@ def await_state(rack, state):
 def assert_none_answers(rack, state, block):
     await_state(rack, state)
     questions = [f"who {block}", "check", "audit", "events", "log", "extent list", "host drain h0 --wait 1s"]
+    questions += [
+        f"extent release --host h0 --range {block}-{block}",
+        "extent add --host h0 --tag t --size 2MiB",
+    ]
     with ThreadPoolExecutor(len(questions)) as pool:
         answers = pool.map(lambda words: rack.tenure(*words.split(), check=False), questions)
     done = dict(zip(questions, answers, strict=True))
     assert {words: each.returncode for words, each in done.items()} == dict.fromkeys(questions, 1)
     assert ("is not sure" if state == "waiting" else "is unknown") in done[questions[0]].stdout
+    status = rack.status()
+    assert (status["unreachable"], status["free"], status["hosts"][0]["state"]) == ([0], 0, "unknown")
 
 
 def start_spare(rack, new):
@@ -62,6 +69,15 @@ def test_a_server_that_waits_for_the_managers_is_not_believed(start_rack):
     with dead(rack.daemons["m0"]):
         rack.daemons["d0"].restart()
         assert_none_answers(rack, "waiting", claim.blocks[0])
+
+
+def test_the_metrics_leave_out_a_server_that_waits(configure):
+    cluster = configure(devices=2, size="2GiB", managers=3).start()
+    manager = wait_ready(address(cluster, "manager"))
+    with dead(cluster.managers[1]), dead(cluster.managers[2]):
+        cluster.devices[1].restart()
+        wait_until(lambda: cluster.status()["devices"][1]["state"] == "waiting")
+        assert 'tenure_pool_blocks{state="free"} 512\n' in get(manager, "/metrics")[1]
 
 
 def test_who_reads_a_saved_log_with_no_key(configure, tmp_path):

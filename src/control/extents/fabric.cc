@@ -5,7 +5,6 @@
 #include "control/extents/extent_operator.h"
 #include "control/pool/pool_client.h"
 #include "control/pool/within.h"
-#include "control/pool/witness.h"
 #include "core/net/loop.h"
 #include "core/runtime/errors.h"
 
@@ -72,8 +71,7 @@ uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Tim
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   Call call(parts_->client);
   const Head head = call.head(host);
-  control::PoolStatus status = parts_->loop.run(call.view->pool.status(checked_timeout(timeout)));
-  control::count_doubtful_as_unreached(status);
+  const control::PoolStatus status = parts_->loop.run(call.view->pool.status(checked_timeout(timeout)));
   extents::ExtentOperator::require_all(status);
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {

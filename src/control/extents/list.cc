@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "control/extents/extent_operator.h"
-#include "control/pool/witness.h"
 #include "core/runtime/errors.h"
 
 namespace tenure::extents {
@@ -94,8 +93,7 @@ Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, std
 }
 
 Task<Listing> ExtentOperator::list() {
-  control::PoolStatus status = co_await pool_.status();
-  control::count_doubtful_as_unreached(status);
+  const control::PoolStatus status = co_await pool_.status();
   for (const auto [device, why] : status.unreached) {
     if (why == Status::kBadKey) unreachable(raw(device), why);
   }
@@ -104,7 +102,7 @@ Task<Listing> ExtentOperator::list() {
   for (size_t device = 0; device < devices_; ++device) {
     if (port(device).site.removed) continue;
     try {
-      if (control::doubt_about(status.devices[device].heads) != Status::kOk) unreachable(device);
+      if (!status.devices[device].heads.ok()) unreachable(device);
       co_await list_device(static_cast<DeviceIndex>(device), status.devices[device].heads,
                            status.unreached.empty() ? &orders : nullptr, listing);
     } catch (const Unavailable&) {

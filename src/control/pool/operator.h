@@ -34,7 +34,7 @@ struct PoolStatus {
   std::vector<DeviceStatus> devices;
   std::vector<Unreached> unreached;  // also those that the pool has, and cluster.toml does not list
   Policy policy;
-  // Over the devices that were reached. Blocks that await a sweep count as owned, and again as stale. Of a
+  // Over the devices that are believed. Blocks that await a sweep count as owned, and again as stale. Of a
   // draining device, only the blocks that are still held count.
   BlockCount total = 0;
   BlockCount free = 0;
@@ -50,13 +50,17 @@ struct PoolStatus {
 class Operator {
  public:
   static constexpr Duration kTimeout = 5s;
+  static constexpr Duration kTimeToCatchUp = 3s;
 
   Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key);
   Operator(Runtime& runtime, const cluster::Config& config)
       : Operator(runtime, sites_of(config), config.managers_key()) {}
 
   // Reads try once, so a device that refuses connections costs no wait.
+  // Only a server that may answer for the pool (witness.h) is believed. One that has just started gets time.
   Task<PoolStatus> status(Duration timeout = kTimeout);
+  // What each server says of itself, believed or not: for those who start, move or remove servers.
+  Task<PoolStatus> servers(Duration timeout = kTimeout, Duration time_to_catch_up = 0s);
   Task<Heads> heads(DeviceIndex device, Duration timeout = kTimeout);
   Task<Loaded<Word>> table(DeviceIndex device, Duration timeout = 30s);  // by Block; not one snapshot
 
@@ -103,6 +107,8 @@ class Operator {
   ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }
 
  private:
+  Task<DeviceStatus> read_server(DeviceIndex device, Duration timeout, Duration time_to_catch_up,
+                                 Policy& policy);
   Task<ChangeOutcome> change(Change what, Duration timeout);
   Task<ChangeOutcome> change_quota(Head head, Change what, Duration timeout);
   Task<ChangeOutcome> change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout);
@@ -112,7 +118,8 @@ class Operator {
 
   Runtime& runtime_;
   Replicas replicas_;
-  Setting overruled_;  // a removal's drain up to this one may be changed
+  std::map<DeviceIndex, Instant> waiting_since_;  // when each server that has not caught up was first seen so
+  Setting overruled_;                             // a removal's drain up to this one may be changed
 };
 
 }  // namespace tenure::control

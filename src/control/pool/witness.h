@@ -12,12 +12,15 @@ inline Status doubt_about(const Heads& heads) {
   return heads.ok() ? obstacle_in(heads.header) : heads.status;
 }
 
-inline void count_doubtful_as_unreached(PoolStatus& status) {
-  for (size_t index = 0; index < status.devices.size(); ++index) {
-    const Heads& heads = status.devices[index].heads;
-    if (doubt_about(heads) != heads.status)
-      status.unreached.push_back({DeviceIndex{} + index, doubt_about(heads)});
+// The others count as unreached, with the doubt as their status.
+inline PoolStatus witnesses_only(PoolStatus pool) {
+  for (size_t index = 0; index < pool.devices.size(); ++index) {
+    const Status doubt = doubt_about(pool.devices[index].heads);
+    if (doubt == pool.devices[index].heads.status) continue;
+    pool.devices[index] = {.heads = {doubt}};
+    pool.unreached.push_back({DeviceIndex{} + index, doubt});
   }
+  return pool;
 }
 
 // As read_heads, but a server that may not answer counts as unreached. One that has just started gets time.

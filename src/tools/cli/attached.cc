@@ -59,7 +59,7 @@ Task<> until_none_is(Missing find_missing, Runtime& runtime, cluster::Config con
   control::PoolView view(runtime, config, config.managers_key());
   const Instant deadline = runtime.now() + patience;
   for (;;) {
-    const control::PoolStatus status = co_await view.pool.status();
+    const control::PoolStatus status = co_await view.pool.servers();
     if (!status.policy.pool.fits(config.devices.size())) {
       throw std::runtime_error(
           fmt::format("the pool has had {} devices, and cluster.toml lists {}: put back each [[device]] that "

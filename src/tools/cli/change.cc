@@ -34,13 +34,12 @@ bool is_revoked(const cluster::Config& config, Head head, const control::Policy&
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status;
   poll_until(timeout, 50ms, [&] {
-    status = loop.run(pool.status(timeout));
+    status = loop.run(pool.servers(timeout));
     require_a_device(status);
-    control::count_doubtful_as_unreached(status);
     return has_policy(status);
   });
   if (!has_policy(status)) throw std::runtime_error(std::string(explain(Status::kNotReady)));
-  return status;
+  return control::witnesses_only(std::move(status));
 }
 
 void Console::require_a_device(const control::PoolStatus& status) const {

@@ -60,7 +60,7 @@ class DeviceConsole {
     return recorded(loop_.run(view_->pool.drain_for_removal(index_)));
   }
   void overrule_removals() { view_->pool.overrule_removals(); }
-  control::PoolStatus status() { return loop_.run(view_->pool.status()); }
+  control::PoolStatus status() { return loop_.run(view_->pool.servers()); }
   void refuse_to_undo_removal() { view_->pool.refuse_to_undo_removal(status().policy, index_); }
   control::Heads look() { return loop_.run(view_->pool.heads(index_)); }
 

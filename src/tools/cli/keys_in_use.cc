@@ -123,7 +123,7 @@ class Inquiry {
   std::map<unsigned, DeviceKeys> ask_under(const Key& root) {
     net::Loop loop;
     control::PoolView view(loop, config_, managers_key(root));
-    const control::PoolStatus status = loop.run(view.pool.status());
+    const control::PoolStatus status = loop.run(view.pool.servers());
     const std::vector<control::DeviceReport> reports = loop.run(control::read_reports(view.services));
     policy_.merge(status.policy);
     std::map<unsigned, DeviceKeys> devices;

@@ -128,7 +128,7 @@ bool is_the_pools(const cluster::Config& config, DeviceIndex device, const log::
 control::Policy policy_if_known(const cluster::Config& config) try {
   net::Loop loop;
   control::Operator pool(loop, config);
-  return loop.run(pool.status()).policy;
+  return loop.run(pool.servers()).policy;
 } catch (const std::runtime_error&) {
   return {};  // a saved log is read with no key
 }

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "control/pool/operator.h"
-#include "control/pool/witness.h"
 #include "core/config/deployment.h"
 #include "core/config/pids.h"
 #include "core/net/loop.h"
@@ -37,10 +36,7 @@ class HostOnPool {
  public:
   HostOnPool(const Config& config, Head head) : head_(head), client_(loop_, config) { look(); }
 
-  void look() {
-    status_ = loop_.run(view_->pool.status());
-    control::count_doubtful_as_unreached(status_);
-  }
+  void look() { status_ = loop_.run(view_->pool.status()); }
   // For one who goes by the policy. A change would wait for a device too, but only after it was decided on.
   void await_policy() {
     poll_until(control::Operator::kTimeout, 50ms, [this] {
