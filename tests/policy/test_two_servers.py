@@ -250,7 +250,8 @@ def test_a_device_that_returns_to_its_first_memory_gets_a_ban_before_the_manager
     move = move()
     with dead(move.rack.daemons["d0"]):
         ban_on_the_spare(move)
-    wait_until(lambda: move.rack.state_of(1) == "banned", timeout=60)
+    # Only this server can have told of the ban, but it cannot say that the named one has it.
+    wait_until(lambda: (move.state(), move.rack.state_of(1)) == ("unnamed", "banning"), timeout=60)
 
 
 @pytest.mark.release_only
