@@ -17,7 +17,7 @@ inline PoolStatus witnesses_only(PoolStatus pool) {
   for (size_t index = 0; index < pool.devices.size(); ++index) {
     const Status doubt = doubt_about(pool.devices[index].heads);
     if (doubt == pool.devices[index].heads.status) continue;
-    pool.devices[index] = {.heads = {doubt}};
+    pool.devices[index] = {.heads = {doubt}, .policy = pool.devices[index].policy};
     pool.unreached.push_back({DeviceIndex{} + index, doubt});
   }
   return pool;
