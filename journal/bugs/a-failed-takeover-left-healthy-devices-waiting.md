@@ -4,5 +4,5 @@
 - **How it showed.** After `up` failed on device 1, claims on device 0 were unavailable.
 - **Cause.** Managers were let to confirm the restarted devices only after a failure among agents and managers. After one among devices, neither was ever started.
 - **Fix.** After any failure, `up` goes on without the daemons that gave up, until the devices serve. It still starts no manager if a foreign server answers.
-- **Still open.** We guessed that this covered every pool, and the test with one manager showed otherwise: a lone manager that restarts must read every device first. Keeping the old managers until the new devices answer would mend that, but changes the order of an upgrade. It was not tried.
+- **With one manager.** We guessed that this covered every pool, but a lone manager that restarts must read every device first. So a takeover now restarts the devices while the old managers and agents run on, as a rolling upgrade does, and leaves those running if a device fails. If an agent has died, the managers still stop first, or they would fence its host. A lone one then waits for every device, by the quorum's rule.
 - **Test.** `tests/commands/test_half_way.py`.

@@ -3,7 +3,6 @@
 import pytest
 from test_membership_checks import started
 
-import tenure
 from faults import dead
 from harness import is_kept, kept_claim, wait_until
 from monitoring import problems
@@ -51,15 +50,7 @@ def test_a_hosts_drain_follows_its_folder(configure, other):
         assert drain.wait(timeout=60) == 0
 
 
-ALONE = [
-    pytest.mark.release_only,
-    pytest.mark.xfail(
-        reason="a lone manager that restarts must first read every device", raises=tenure.Unavailable
-    ),
-]
-
-
-@pytest.mark.parametrize("managers", [3, pytest.param(1, marks=ALONE)])
+@pytest.mark.parametrize("managers", [3, 1])
 def test_a_takeover_that_cannot_start_one_device_leaves_the_other_serving(configure, managers):
     cluster = configure(hosts=1, devices=2, size="2GiB", managers=managers).up()
     worker, file = cluster.connect(0), cluster.dir / "cluster.toml"

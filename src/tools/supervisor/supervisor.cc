@@ -144,10 +144,16 @@ Supervisor::Supervisor(cluster::Config config)
   cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
   publish(cluster::read_pids(config_.dir));
-  if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
-    spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
-    took_over_ = true;
-  }
+  stop_kind(cluster::read_pids(config_.dir), Kind::kSupervisor, SIGINT, kSupervisorPatience);
+  pids_ = cluster::read_pids(config_.dir);
+  std::erase_if(pids_.processes, [](const auto& entry) { return !entry.second.alive(); });
+  took_over_ = !pids_.processes.empty();
+  if (took_over_)
+    spdlog::info("restarting the {} daemons that an earlier `tenure up` left", pids_.processes.size());
+  // Managers would fence the host of an agent that has died.
+  const bool has_agents = std::ranges::all_of(
+      config_.hosts, [this](const auto& host) { return pids_.agent(host.head).has_value(); });
+  stop_each([=](DaemonId daemon) { return !has_agents || daemon.kind == Kind::kDevice; });
   pids_.processes[{Kind::kSupervisor}] = cluster::Process::of(getpid());
   adopt_config();
 }
@@ -155,8 +161,11 @@ Supervisor::Supervisor(cluster::Config config)
 Supervisor::~Supervisor() {
   // Workers were being served, and should go on. Managers would fence a host whose agent could not start.
   const bool has_failed_takeover = took_over_ && phase_ != Phase::kRunning && std::uncaught_exceptions() > 0;
+  const bool keeps_managers = has_former_managers();
   try {
-    stop_each([=](DaemonId daemon) { return !has_failed_takeover || daemon.kind == Kind::kManager; });
+    stop_each([=](DaemonId daemon) {
+      return !has_failed_takeover || (daemon.kind == Kind::kManager && !keeps_managers);
+    });
     for (auto& [daemon, entry] : supervised_) {
       if (has_failed_takeover && entry.child) entry.child->let_go();
     }
@@ -165,7 +174,15 @@ Supervisor::~Supervisor() {
   }
 }
 
+bool Supervisor::has_former_managers() const {
+  return phase_ == Phase::kStartingDevices && std::ranges::all_of(supervised_, [this](const auto& entry) {
+           return entry.first.kind != Kind::kManager || pids_.find(entry.first).has_value();
+         });
+}
+
 void Supervisor::enter(Phase phase) {
+  if (phase_ == Phase::kStartingDevices)
+    stop_each([](DaemonId daemon) { return daemon.kind != Kind::kDevice; });
   phase_ = phase;
   if (phase == Phase::kRunning) disk_.lose_patience();
 }

@@ -17,10 +17,11 @@ class Supervisor {
  public:
   // Takes the place of any daemons that a killed supervisor left. Their memory, and so every claim, stays.
   explicit Supervisor(cluster::Config config);
-  // Stops the daemons, or if a takeover has failed only the managers.
+  // Stops the daemons, or if a takeover has failed only the managers that it has started.
   ~Supervisor();
 
   // Only devices are started at first: whoever answers in their place must not meet our agents and managers.
+  // Those that were left run on until then, since a lone manager that restarts needs every device.
   enum class Phase : uint8_t { kStartingDevices, kStartingAll, kRunning };
   void enter(Phase phase);
 
@@ -30,6 +31,7 @@ class Supervisor {
 
   const cluster::Config& config() const { return config_; }
   bool took_over() const { return took_over_; }
+  bool has_former_managers() const;
   bool has_given_up(cluster::DaemonId daemon) const;
 
  private:
