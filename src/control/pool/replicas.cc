@@ -164,12 +164,14 @@ std::vector<Cas> settings_missing(const Layout& layout, const Replica& copy, con
 // One run of Replicas::settle: rounds of reading all and writing what is missing, until nothing is.
 class Settlement {
  public:
-  Settlement(Replicas& replicas, Policy& policy, Head party)
+  Settlement(Replicas& replicas, Policy& policy, Head party, std::bitset<kMaxDevices> left_out = {})
       : ports_(replicas.ports()), policy_(policy), party_(party), sites_(replicas.sites()) {
     copies_.resize(sites_.size(), Replica{.heads = {Status::kOk}});
     known_.resize(sites_.size());
     for (ManagerPort& port : ports_) {
-      const std::optional<DeviceTime> at = std::exchange(port.late_at, std::nullopt);
+      const size_t device = patience_.size();
+      if (left_out[device]) fail(device, Status::kBroken);
+      const auto at = left_out[device] ? std::nullopt : std::exchange(port.late_at, std::nullopt);
       patience_.push_back(!at                               ? kStragglerLimit
                           : at == port.reader.device_time() ? kStalledLimit
                                                             : kReadLimit);
@@ -231,8 +233,10 @@ class Settlement {
   }
 
   Task<> read(size_t device, bool& answered, Signal& ended) {
-    Replica copy =
-        co_await read_replica(ports_[device].reader, ports_[device].layout, &ports_[device].mirror);
+    ManagerPort& port = ports_[device];
+    const Instant began = port.reader.runtime().now();
+    Replica copy = co_await read_replica(port.reader, port.layout, &port.mirror);
+    if (party_ == kOperator && copy.ok()) port.lag = port.reader.runtime().now() - began;  // it has no polls
     known_[device] = copy.heads.id == copies_[device].heads.id;
     answered |= copy.ok();
     copies_[device] = std::move(copy);
@@ -530,6 +534,23 @@ Task<std::vector<Replica>> Replicas::settle(Policy& policy, Veto veto) {
   Settlement settlement(*this, policy, credential_.identity.head);
   std::vector<Replica> copies = co_await settlement.run(std::move(veto));
   co_return copies;
+}
+
+Task<std::vector<Replica>> Replicas::settle_without(std::bitset<kMaxDevices> left_out, Policy& policy) {
+  Settlement settlement(*this, policy, credential_.identity.head, left_out);
+  std::vector<Replica> copies = co_await settlement.run({});
+  co_return copies;
+}
+
+std::bitset<kMaxDevices> Replicas::stragglers() const {
+  Duration least = kReadLimit;
+  for (const ManagerPort& port : ports_) least = port.lag > 0s ? std::min(least, port.lag) : least;
+  std::bitset<kMaxDevices> slow;
+  for (const unsigned device : cluster::in_pool(sites_)) {
+    const ManagerPort& port = ports_[device];
+    slow[device] = port.lag > 0s ? port.lag > least + kStragglerLimit : port.late_at.has_value();
+  }
+  return slow;
 }
 
 }  // namespace tenure::control

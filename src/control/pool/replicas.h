@@ -84,6 +84,10 @@ class Replicas {
   // devices have after each reading, before any is written to.
   using Veto = std::function<void(const Policy&)>;
   Task<std::vector<Replica>> settle(Policy& policy, Veto veto = {});
+  // The same, as if those devices were away.
+  Task<std::vector<Replica>> settle_without(std::bitset<kMaxDevices> left_out, Policy& policy);
+  // Those that steadily keep the others waiting.
+  std::bitset<kMaxDevices> stragglers() const;
 
  private:
   Runtime& runtime_;

@@ -1,6 +1,4 @@
 // Changes of policy beside a device that is slow or away.
-#include <gtest/gtest-spi.h>
-
 #include "daemons/manager/testing_quorum.h"
 
 namespace tenure::manager {
@@ -21,15 +19,24 @@ TEST_F(LaggingDevice, IsHeardWhateverItsLag) {
 }
 
 TEST_F(LaggingDevice, GetsAQuotaWithNoManagerBlamed) {
-  for (pool.lag[1] = 200ms; pool.lag[1] <= 700ms; pool.lag[1] += 100ms)
+  for (pool.lag[1] = 200ms; pool.lag[1] <= 800ms; pool.lag[1] += 100ms)
     EXPECT_EQ(pool.run(op().set_quota(kHead, pool.lag[1] / 1ms)).shortfall(), "") << pool.lag[1] / 1ms;
 }
 
-// A known issue. Managers settle with all devices in step, and answer none until that has ended.
-TEST_F(LaggingDevice, ExpectedToFailThatTakesNearlyASecondKeepsNoUnbanFromTheOthers) {
-  pool.lag[1] = 800ms;
-  pool.pass(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pool.run(op().unban(kHead)).recorded), "");
+TEST_F(LaggingDevice, KeepsNoUnbanFromTheOthersAndGetsNoManagerBlamed) {
+  for (const Duration lag : {800ms, 900ms, 1200ms, 1800ms, 3000ms}) {
+    pool.lag[1] = 0s;
+    pool.pass(20s);
+    ASSERT_TRUE(ban().complete());
+    pool.lag[1] = lag;
+    pool.pass(5s);
+    control::Operator other = op();
+    Task<control::ChangeOutcome> lifting = other.unban(kHead);
+    EXPECT_EQ(attach_after(3s), Status::kOk) << lag / 1ms;
+    const control::ChangeOutcome outcome = pool.run(std::move(lifting));
+    EXPECT_TRUE(outcome.saved && outcome.managers_needed == 0) << lag / 1ms << outcome.shortfall();
+    EXPECT_TRUE(lag > 1s || outcome.complete()) << lag / 1ms << outcome.shortfall();
+  }
 }
 
 TEST_F(LaggingDevice, ThatWaitsIsNamedByAQuotaInTime) {

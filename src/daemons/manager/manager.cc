@@ -65,18 +65,35 @@ std::string Manager::problem() const {
   return answerer_.problem();
 }
 
+// `was_ready`: before the settlement, or the devices may lack what made it so.
+void Manager::answer(const std::vector<control::Replica>& copies, bool was_ready) {
+  std::bitset<kMaxDevices> doubted;
+  for (size_t device = 0; device < copies.size(); ++device)
+    doubted[device] = !was_ready || (devices_[device] && devices_[device]->doubts(copies[device].heads));
+  answerer_.answer(copies, policy_ == on_disk_, doubted);
+  save_due_.notify();
+}
+
+// A round with a slow device takes seconds, and changes on the others must not wait for it.
+Task<> Manager::answer_without(std::bitset<kMaxDevices> stragglers, bool& was_asked) {
+  while (stragglers.any()) {
+    const bool was_ready = answerer_.is_ready();
+    const std::vector<control::Replica> copies = co_await replicas_.settle_without(stragglers, policy_);
+    answer(copies, was_ready);
+    const bool is_asked = co_await policy_due_.wait(kSettleInterval);
+    was_asked |= is_asked;
+  }
+}
+
 Task<> Manager::keep_policy() {
   Instant next_round{};
   Runtime::Timer round_due;
-  for (bool allotted = true;;) {
-    co_await policy_due_.wait(kSettleInterval);
+  for (bool allotted = true, was_asked = false;;) {
+    if (!std::exchange(was_asked, false)) co_await policy_due_.wait(kSettleInterval);
     if (!allotted) co_await sleep(runtime_, index_ * kTurn);
+    const Task<> meanwhile = answer_without(replicas_.stragglers(), was_asked);
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
-    std::bitset<kMaxDevices> doubted;
-    for (size_t device = 0; device < copies.size(); ++device)
-      doubted[device] = devices_[device] && devices_[device]->doubts(copies[device].heads);
-    answerer_.answer(copies, policy_ == on_disk_, doubted);
-    save_due_.notify();
+    answer(copies, answerer_.is_ready());
     const bool has_caught_up = co_await answerer_.catch_up(copies);
     if (has_caught_up) policy_due_.notify();
     if (runtime_.now() < next_round) {

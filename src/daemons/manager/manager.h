@@ -57,6 +57,8 @@ class Manager {
 
  private:
   Task<> keep_policy();
+  Task<> answer_without(std::bitset<kMaxDevices> stragglers, bool& was_asked);
+  void answer(const std::vector<control::Replica>& copies, bool was_ready);
   Task<> save_policy();
 
   Runtime& runtime_;
