@@ -1,4 +1,4 @@
-"""A host whose agent is stopped. The tests that are expected to fail show open bugs."""
+"""A host whose agent is stopped."""
 
 import pytest
 
@@ -8,7 +8,6 @@ from harness import wait_until, watch
 pytestmark = pytest.mark.release_only
 
 
-@pytest.mark.xfail(reason="only its agent can fence a slot", raises=AssertionError)
 def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(configure):
     cluster = configure().start()
     dying, staying = cluster.spawn_worker(0), cluster.connect(0)
@@ -16,6 +15,7 @@ def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(
     cluster.agents[0].stop()
     dying.kill()
     wait_until(lambda: cluster.status()["owned"] == len(claims[1].blocks), timeout=1)
+    assert "rejected: 0" in cluster.tenure("audit").stdout
 
 
 def test_a_shutdown_frees_in_10_s_all_but_what_is_on_offer(configure):
@@ -28,7 +28,6 @@ def test_a_shutdown_frees_in_10_s_all_but_what_is_on_offer(configure):
     wait_until(lambda: cluster.status()["free"] >= cluster.status()["total"] - 1, timeout=10)
 
 
-@pytest.mark.xfail(reason="a worker that stalls looks like one that has died", raises=AssertionError)
 def test_a_worker_that_is_paused_after_its_agent_has_stopped_keeps_its_claims(configure):
     cluster = configure().start()
     worker = cluster.spawn_worker(0)

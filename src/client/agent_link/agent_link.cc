@@ -26,6 +26,7 @@ struct AgentLink::Parts {
   void join();
   void receive();
   void take_lock(Letter& letter);
+  void watch_sibling(Letter& letter) const;
   void hang_up(const std::string& why, bool lasting);
 
   net::Loop& loop;
@@ -67,6 +68,7 @@ void AgentLink::Parts::join() {
   fields["testifies"] = true;
   fields["most_devices"] = kMaxDevices;
   fields["permits"] = true;
+  fields["siblings"] = true;
   if (head) fields["head"] = *head;
   post(socket, "join", std::move(fields));
 }
@@ -84,6 +86,20 @@ void AgentLink::Parts::take_lock(Letter& letter) {
     return hang_up("cannot lock the file from the agent: " + std::generic_category().message(errno), false);
   }
   join();
+}
+
+void AgentLink::Parts::watch_sibling(Letter& letter) const {
+  std::vector<Identity> seats;
+  for (const Json& seat : letter.fields.at("seats"))
+    seats.emplace_back(decode_tenancy(seat)).slot = letter.fields.at("slot");
+  // A living worker gives up its lock too, if the next agent cannot find its file.
+  stand_in->watch(std::move(seats), [file = std::make_shared<Fd>(std::move(letter.passed))] {
+    try {
+      return !has_life_lock(*file) && !is_unlinked(*file);
+    } catch (const std::system_error&) {
+      return false;
+    }
+  });
 }
 
 void AgentLink::Parts::receive() {
@@ -113,6 +129,8 @@ void AgentLink::Parts::receive() {
       }
       stand_in->update(grant);
       events.granted(grant);
+    } else if (letter->type == "sibling" && letter->passed) {
+      watch_sibling(*letter);
     } else if (letter->type == "permits" && events.shared_permits) {
       if (!letter->passed) return hang_up(kNoDescriptor, false);
       events.shared_permits(std::move(letter->passed));
@@ -142,12 +160,7 @@ AgentLink::AgentLink(net::Loop& loop, cluster::AgentSocket socket, std::string w
 }
 
 void AgentLink::report_lost(const Identity& tenancy) {
-  if (!parts_->socket) return;
-  post(parts_->socket, "lost",
-       {{"device", tenancy.device_index},
-        {"id", tenancy.device},
-        {"incarnation", tenancy.incarnation},
-        {"epoch", tenancy.epoch}});
+  if (parts_->socket) post(parts_->socket, "lost", encode_tenancy(tenancy));
 }
 
 // A forked child shares the parent's epoll set, so it must not take the sockets out of it.

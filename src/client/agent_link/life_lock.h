@@ -18,4 +18,9 @@ class LifeLock {
   UnforkedFd file_;
 };
 
+// Whether anybody has a lock on that file, in whatever PID namespace. REQUIRES: it was opened apart from
+// theirs.
+bool has_life_lock(const Fd& file);
+bool is_unlinked(const Fd& file);
+
 }  // namespace tenure::agent

@@ -59,6 +59,20 @@ std::optional<Letter> collect(const Fd& socket) {
   return unseal(std::move(*message));
 }
 
+Json encode_tenancy(const Identity& tenancy) {
+  return {{"device", tenancy.device_index},
+          {"id", tenancy.device},
+          {"incarnation", tenancy.incarnation},
+          {"epoch", tenancy.epoch}};
+}
+
+Identity decode_tenancy(const Json& fields) {
+  return {.device = fields.at("id"),
+          .incarnation = fields.at("incarnation"),
+          .epoch = fields.at("epoch"),
+          .device_index = fields.at("device")};
+}
+
 Json encode_grant(const Grant& grant) {
   Json devices = Json::array();
   for (const Ticket& ticket : grant.devices) {

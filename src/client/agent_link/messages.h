@@ -32,6 +32,9 @@ bool is_enclosed(const net::Message& message);
 
 Json encode_grant(const Grant& grant);
 Grant decode_grant(const Json& fields);  // throws Json::exception
+// A worker's stay on one device, without its head and slot.
+Json encode_tenancy(const Identity& tenancy);
+Identity decode_tenancy(const Json& fields);  // likewise
 
 // JSON text, with U+FFFD for whatever in its strings is not UTF-8.
 inline std::string dump(const Json& json, int indent = -1) {

@@ -1,12 +1,13 @@
 #include "client/agent_link/stand_in.h"
 
-#include "core/protocol/layout.h"
+#include "control/pool/sweep.h"
 
 namespace tenure::agent {
 namespace {
 
 // The last step comes before the last grace ends, since a manager may then fence this worker.
 constexpr Duration kLastPause = kGraceStep - 3 * kBeatInterval;
+constexpr Duration kDeathLook = 100ms;
 
 // Two adjacent words of a HeadRecord.
 struct Heartbeat {
@@ -20,23 +21,58 @@ static_assert(offsetof(HeadRecord, grace_until) - offsetof(HeadRecord, beat) ==
 
 // A new agent relieves this worker on a device only once it has reached it.
 void StandIn::update(const Grant& grant) {
+  watches_.clear();
   for (size_t device = 0; device < grant.devices.size(); ++device) {
     const Ticket& ticket = grant.devices[device];
     if (ticket.credential) tickets_[device] = ticket;
     if (ticket.removed) tickets_.erase(device);
-    if (ticket.credential || ticket.removed || ticket.obstacle == Status::kHeadTaken) beats_.erase(device);
+    if (ticket.credential || ticket.removed || ticket.obstacle == Status::kHeadTaken) posts_.erase(device);
   }
   if (!grant.agent_stops) return;
-  for (const auto& [device, ticket] : tickets_) beats_[device] = beat(ticket).in_background();
+  for (const auto& [device, ticket] : tickets_)
+    post_at(device).beating = beat(post_at(device)).in_background();
+}
+
+StandIn::Post::Post(Runtime& runtime, const Ticket& ticket)
+    : layout(ticket.blocks),
+      channel(runtime, ticket.endpoint,
+              ticket.credential.value_or(Credential()).for_purpose(Purpose::kWatch)) {}
+
+StandIn::Post& StandIn::post_at(size_t device) {
+  return posts_.try_emplace(device, runtime_, tickets_.at(device)).first->second;
+}
+
+void StandIn::watch(std::vector<Identity> seats, std::function<bool()> is_dead) {
+  watches_.push_back(await_death(std::move(seats), std::move(is_dead)).in_background());
+}
+
+Task<> StandIn::await_death(std::vector<Identity> seats, std::function<bool()> is_dead) {
+  while (!is_dead()) co_await sleep(runtime_, kDeathLook);
+  for (const Identity& seat : seats) {
+    if (!tickets_.contains(raw(seat.device_index))) continue;
+    Post& post = post_at(raw(seat.device_index));
+    const Identity& own = post.channel.identity();
+    if (own.device == seat.device && own.incarnation == seat.incarnation)
+      post.freeing.push_back(free(post, seat).in_background());
+  }
+}
+
+Task<> StandIn::free(Post& post, Identity seat) {
+  const SlotCommand fence{.epoch = seat.epoch, .slot = seat.slot};
+  for (;;) {
+    const Reply fenced = co_await post.channel.call(Op::kFenceSlot, bytes_of(fence));
+    control::Swept swept{fenced.status};
+    if (fenced.ok()) swept = co_await control::sweep_slots(post.channel, post.layout, 1U << raw(seat.slot));
+    if (swept.status != Status::kBroken && swept.status != Status::kUnswept) co_return;
+    co_await sleep(runtime_, kDeathLook);
+  }
 }
 
 // The beat is a random number, because several workers store it. The grace is counted from the device's last
 // reply, so after a stall it may be over already. The beat then keeps the host from being fenced.
-Task<> StandIn::beat(Ticket ticket) {
-  const Credential credential = ticket.credential.value();  // NOLINT(bugprone-unchecked-optional-access)
-  Channel channel(runtime_, ticket.endpoint, credential.for_purpose(Purpose::kWatch));
-  const Address address =
-      Layout(ticket.blocks).heads.at(raw(credential.identity.head)) + offsetof(HeadRecord, beat);
+Task<> StandIn::beat(Post& post) {
+  Channel& channel = post.channel;
+  const Address address = post.layout.heads.at(raw(channel.identity().head)) + offsetof(HeadRecord, beat);
   Heartbeat heartbeat;
   for (const Instant end = runtime_.now() + kGrace - kGraceStep; runtime_.now() < end;) {
     heartbeat = {runtime_.random(), channel.device_time() + kGraceStep};

@@ -21,6 +21,10 @@ Agent::Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environme
   const std::vector<control::Site> listed = std::exchange(context_->options.devices, {});
   extend(with_seated(listed), context_->options.hosts);
   listed_ = listed.size();
+  for (const auto& [index, attachment] : state().attachments) {
+    if (raw(index) >= devices_.size() && attachment.served && attachment.site && !attachment.site->removed)
+      unlisted_[raw(index)] = std::make_unique<DeviceAgent>(*context_, index);
+  }
   watch_task_ = watch_workers().in_background();
   grant_task_ = send_grants().in_background();
 }
@@ -32,7 +36,7 @@ const State& Agent::state() const { return context_->state; }
 std::vector<Status> Agent::standings() const {
   std::vector<Status> standings;
   for (const auto& device : devices_) {
-    const bool heard = device->keeper() != nullptr && device->keeper()->is_heard();
+    const bool heard = device->keeper() != nullptr && device->keeper()->is_heard() && !device->is_astray();
     standings.push_back(!heard && device->obstacle() == Status::kOk ? Status::kBroken : device->obstacle());
   }
   return standings;
@@ -40,13 +44,18 @@ std::vector<Status> Agent::standings() const {
 
 std::vector<Foothold> Agent::footholds() const {
   std::vector<Foothold> footholds;
-  for (const auto& device : devices_) {
-    if (device->keeper() != nullptr) {
-      footholds.push_back(
-          {device->site(), {device->keeper()->identity(), context_->options.key}, device->keeper()->rest()});
-    }
-  }
+  for (const IncarnationKeeper* keeper : keepers())
+    footholds.push_back({keeper->site(), {keeper->identity(), context_->options.key}, keeper->rest()});
   return footholds;
+}
+
+std::vector<IncarnationKeeper*> Agent::keepers() const {
+  std::vector<IncarnationKeeper*> keepers;
+  keepers.reserve(devices_.size() + unlisted_.size());
+  for (const auto& device : devices_) keepers.push_back(device->keeper());
+  for (const auto& [index, device] : unlisted_) keepers.push_back(device->keeper());
+  std::erase(keepers, nullptr);
+  return keepers;
 }
 
 std::optional<DeviceIndex> Agent::mislisted() const {
@@ -109,6 +118,7 @@ void Agent::follow(size_t index, control::Site site) {
   } else if (device && !site.removed && device->site().endpoint == site.endpoint) {
     return;
   }
+  unlisted_.erase(index);
   device.reset();  // its successor resumes the incarnation
   device = std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), std::move(site));
   context_->grants_due.notify();
@@ -129,9 +139,7 @@ Agent::Admission Agent::join(const AgentMember& member) {
   State next = state();
   next.members[*slot] = member;
   // Or the whole state would be saved again for each device.
-  for (const auto& device : devices_) {
-    if (device->keeper() != nullptr) device->keeper()->slots().seat_newcomers(next);
-  }
+  for (IncarnationKeeper* keeper : keepers()) keeper->slots().seat_newcomers(next);
   if (!context_->commit(std::move(next))) return Admission::kUnsaved;
   members_changed();
   running_.insert(member.use);
@@ -156,15 +164,24 @@ void Agent::end_tenancy(Use use, const Identity& tenancy) {
   if (std::erase_if(attachment.seats, is_named) != 0) members_changed();
 }
 
+bool Agent::is_clean(Slot slot) const {
+  return std::ranges::all_of(keepers(),
+                             [slot](IncarnationKeeper* keeper) { return keeper->slots().is_clean(slot); });
+}
+
+bool Agent::is_cleaning_up() const {
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    if (!state().members.contains(slot) && !is_clean(slot)) return true;
+  }
+  return false;
+}
+
 // A slot that is still being swept will do if there is no other. Its worker waits for the credentials.
 std::optional<Slot> Agent::vacant_slot() const {
   std::optional<Slot> fallback;
   for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
     if (state().members.contains(slot)) continue;
-    const auto clean = [slot](const auto& device) {
-      return !device->keeper() || device->keeper()->slots().is_clean(slot);
-    };
-    if (std::ranges::all_of(devices_, clean)) return slot;
+    if (is_clean(slot)) return slot;
     if (!fallback) fallback = slot;
   }
   return fallback;
@@ -186,9 +203,7 @@ void Agent::check_workers() {
 Duration Agent::until_tick(Duration period) const { return context_->until_tick(period); }
 
 void Agent::members_changed() {
-  for (const auto& device : devices_) {
-    if (device->keeper() != nullptr) device->keeper()->slots().members_changed();
-  }
+  for (IncarnationKeeper* keeper : keepers()) keeper->slots().members_changed();
 }
 
 Task<> Agent::watch_workers() {
@@ -197,6 +212,7 @@ Task<> Agent::watch_workers() {
     for (size_t index = 0; index < devices_.size(); ++index) {
       if (context_->removed[index]) follow(index, devices_[index]->site());
     }
+    std::erase_if(unlisted_, [this](const auto& entry) -> bool { return context_->removed[entry.first]; });
     co_await sleep(context_->runtime, until_tick(kBeatInterval));
   }
 }
@@ -247,9 +263,16 @@ Task<> Agent::stop() {
       const bool matters = !can_all_stand_in() || state().attachments.at(DeviceIndex{} + index).served;
       waits |= !told && runtime.now() < called + (matters ? kGrace : kQuickStop);
     }
+    for (const auto& [index, device] : unlisted_) {
+      const bool told = device->keeper() == nullptr || device->keeper()->seek_grace(grace);
+      waits |= !told && runtime.now() < called + kQuickStop;
+    }
     context_->grants_due.notify();
     co_await sleep(runtime, kStopPoll);
   }
+  // The workers will clean up only after those that it leaves behind as members.
+  for (const Instant end = runtime.now() + kQuickStop; is_cleaning_up() && runtime.now() < end;)
+    co_await sleep(runtime, kStopPoll);
 }
 
 }  // namespace tenure::agent

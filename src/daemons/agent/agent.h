@@ -49,6 +49,7 @@ class AgentEnvironment {
 };
 
 class DeviceAgent;
+class IncarnationKeeper;
 struct AgentContext;
 
 class Agent {
@@ -90,7 +91,10 @@ class Agent {
   control::Site believed(std::span<const control::Site> devices, size_t index) const;
   void follow(size_t index, control::Site site);
   std::vector<control::Site> with_seated(std::vector<control::Site> devices) const;
+  std::vector<IncarnationKeeper*> keepers() const;
   void members_changed();
+  bool is_clean(Slot slot) const;
+  bool is_cleaning_up() const;
   bool can_all_stand_in() const { return running_.size() == state().members.size(); }
   Task<> watch_workers();
   Task<> send_grants();
@@ -98,6 +102,8 @@ class Agent {
 
   std::unique_ptr<AgentContext> context_;
   std::vector<std::unique_ptr<DeviceAgent>> devices_;
+  // Those on which it has attached, but that neither the list nor a worker has. Hand-overs may wait there.
+  std::map<size_t, std::unique_ptr<DeviceAgent>> unlisted_;
   std::map<Use, Grant> sent_;
   size_t listed_ = 0;      // of the devices
   std::set<Use> running_;  // heard from since the agent started, or since it began to stop

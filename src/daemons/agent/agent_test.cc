@@ -392,6 +392,57 @@ TEST_F(AgentTest, KeepsADeviceThatAnOlderListLacksForAsLongAsItsWorkersLive) {
   EXPECT_EQ(host.agent->standings().size(), 1);
 }
 
+TEST_F(AgentTest, CleansUpAndAsksForGraceWhereADeviceWas) {
+  host.join(1);
+  ASSERT_EQ(rig.claim(host.worker(1), 0, 10), Status::kOk);
+  pool.add(1100);
+  pool.down[1] = true;
+  host.agent->extend(std::span(pool.sites).last(1), 1);
+  host.living.clear();
+  pool.pass(1s);
+  EXPECT_EQ(rig.header().free, 1100);
+  EXPECT_TRUE(beats_on(rig));
+  pool.run(host.agent->stop());
+  EXPECT_TRUE(has_stopped_agent(rig.record(0)));
+}
+
+TEST_F(AgentTest, KeepsItsIncarnationOnADeviceThatNeitherTheListNorAWorkerHas) {
+  const device::Rig& second = pool.add(512);
+  const std::vector<control::Site> both = pool.sites;
+  host.agent->extend(both, 1);
+  pool.pass(1s);
+  pool.sites.pop_back();
+  host.start();
+  EXPECT_TRUE(beats_on(second));
+  host.join(1);
+  host.agent->extend(both, 1);
+  pool.pass(1s);
+  EXPECT_EQ(host.ticket(1, 1).credential.value().identity.incarnation, Incarnation{1});
+}
+
+TEST_F(AgentTest, FreesADeadWorkersBlocksBeforeItStops) {
+  host.join(1);
+  ASSERT_EQ(rig.claim(host.worker(1), 0, 10), Status::kOk);
+  pool.round_trip = 20ms;
+  host.living.clear();
+  pool.run(host.agent->stop());
+  EXPECT_EQ(rig.header().free, 1100);
+}
+
+TEST_F(AgentTest, ThatHasLostItsHeadUnseatsNobodyOnAnAddedDeviceEvenAfterARestart) {
+  pool.pass(1s);
+  Host rival(pool);
+  pool.pass(2s);
+  const device::Rig& second = pool.add(1100);
+  rival.agent->extend(pool.sites, 1);
+  pool.pass(1s);
+  pool.down[0] = true;
+  host.saved = parse_state(format_state(host.saved, host.head, "boot"), host.head, "boot");
+  host.start();
+  pool.pass(10s);
+  EXPECT_EQ(second.record(0).tenancy, Tenancy(Incarnation{1}, Standing::kLive));
+}
+
 TEST_F(AgentTest, ANewKeyFencesNoWorker) {
   for (const uint64_t use : {1, 2}) {
     host.join(use);

@@ -199,6 +199,24 @@ void Daemon::ping(Use use) {
     peer->questions.emplace(id, [this, use](const Json& /*answer*/) { agent_.hear_from(use); });
 }
 
+void Daemon::introduce_workers() {
+  for (const auto& [slot, member] : agent_.state().members) {
+    Json seats = Json::array();
+    for (const auto& [device, attachment] : agent_.state().attachments) {
+      const auto seat = attachment.seats.find(slot);
+      if (seat == attachment.seats.end() || seat->second.use != member.use) continue;
+      seats.push_back(encode_tenancy({.device = attachment.device,
+                                      .incarnation = attachment.incarnation,
+                                      .epoch = seat->second.epoch,
+                                      .device_index = device}));
+    }
+    for (const Peer& peer : peers_) {
+      if (peer.joined && peer.watches_siblings && peer.use != member.use)
+        post(peer.socket, "sibling", {{"slot", slot}, {"seats", seats}}, folder_.file_of(member.use));
+    }
+  }
+}
+
 void Daemon::ring(DeviceIndex device) {
   rung_.set(raw(device));
   rings_due_.notify();
@@ -304,16 +322,14 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   } else if (letter.type == "join" && !peer.joined) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
                 fit(fields.at("version"), sizeof(SlotLabel::version))});
+    peer.watches_siblings = fields.value("siblings", false);
     if (peer.joined && fields.value("testifies", false)) pass_testimonies(peer);
     if (peer.joined && fields.value("permits", false) &&
         !post(peer.socket, "permits", Json::object(), folder_.permits())) {
       hang_up(peer.socket);
     }
   } else if (letter.type == "lost" && peer.joined) {
-    agent_.end_tenancy(peer.use, {.device = fields.at("id"),
-                                  .incarnation = fields.at("incarnation"),
-                                  .epoch = fields.at("epoch"),
-                                  .device_index = fields.at("device")});
+    agent_.end_tenancy(peer.use, decode_tenancy(fields));
   } else if (letter.type == "answer") {
     if (const auto question = peer.questions.extract(fields.at("id").get<uint64_t>())) {
       question.mapped()(std::move(fields.at("answer")));
@@ -467,6 +483,7 @@ void run_daemon(const cluster::Config& config, Head head, const Companion& compa
   do {
     loop.run_until_stopped(&stopping);
   } while (stopping.running() && !has_explained);
+  daemon.introduce_workers();
 }
 
 }  // namespace tenure::agent

@@ -33,12 +33,16 @@ class Daemon : private AgentEnvironment {
   // {"head", "workers": [{"slot", "name", "version", "answer"}]}, with no "answer" from one that was silent.
   Task<Json> ask_workers(std::string topic);
 
+  // The last thing before an orderly exit: lets the workers see each other's deaths, and clean up after them.
+  void introduce_workers();
+
  private:
   struct Peer {
     Fd socket;
     std::unique_ptr<net::Loop::Watch> watch;
     Use use{};
     bool joined = false;
+    bool watches_siblings = false;
     size_t most_devices = kFirstDevices;                      // that its library can use
     std::map<uint64_t, std::function<void(Json)>> questions;  // that it has not answered, by id
     Task<> reading;                                           // of a large message

@@ -61,6 +61,13 @@ DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site
   }
 }
 
+DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index)
+    : context_(context),
+      index_(index),
+      site_(context.state.attachments.at(index).site.value_or(control::Site())),
+      layout_(site_.blocks),
+      at_last_site_(keep_at(site_, context.state.attachments.at(index)).in_background()) {}
+
 Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) const {
   return {{.device = device,
            .incarnation = incarnation,
@@ -77,7 +84,7 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
     return {.first_block = site_.first_block, .blocks = site_.blocks, .removed = true};
   Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
   ticket.trouble = trouble_;
-  if (!keeper_) {
+  if (!keeper_ || is_astray()) {
     // The new address may be a mistake, and a worker that met other memory there would give up its claims.
     const std::optional<control::Site>& last = context_.state.attachments.at(index_).site;
     if (last &&
@@ -110,7 +117,7 @@ Task<> DeviceAgent::run() {
     report(fmt::format("attached as incarnation {}", raw(incarnation)));
     set_obstacle(Status::kOk);
     has_attached_ = true;
-    is_astray_ = false;
+    leave_last_site();
     commands_for(look.device, incarnation);
     keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, std::move(commands_), look.record,
                                                   look.record.nonce == earlier_nonce);
@@ -129,10 +136,9 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
   Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kAgentPatience);
   Channel hasty(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kBeatPatience);
   for (Channel* channel : {&patient, &hasty}) channel->keep(context_.milestones.at(raw(index_)));
-  Task<> meanwhile;
   if (const Attachment& last = context_.state.attachments.at(index_);
       last.served && last.site && last.site->tcp() != site_.tcp()) {
-    meanwhile = beat_at(*last.site, last).in_background();
+    at_last_site_ = keep_at(*last.site, last).in_background();
   } else if (last.nonce != 0 && !has_attached_) {
     // Its silence is being counted, so it has no time to go through the device's line twice.
     commands_for(last.device, last.incarnation).connect();
@@ -150,23 +156,32 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
   }
 }
 
-// The new site may be a mistake, which must not cost the claims.
-Task<> DeviceAgent::beat_at(control::Site site, Attachment attachment) {
-  Channel channel(context_.runtime, site.tcp(), credential(attachment.device, attachment.incarnation));
-  const Address record = Layout(site.blocks).heads.at(raw(context_.options.head));
-  for (;;) {
-    co_await sleep(context_.runtime, kBeatInterval);
-    const Reply reply = co_await channel.load(record, sizeof(HeadRecord));
-    // With no worker left there is no claim to keep, and only a fence can free what the dead ones held.
-    is_astray_ = reply.ok() && is_ours(read_as<HeadRecord>(reply.payload), attachment) &&
-                 !context_.state.members.empty();
-    const uint64_t beat = context_.runtime.random();
-    if (is_astray_) {
-      co_await channel.store(record + offsetof(HeadRecord, beat), bytes_of(beat));
-    } else if (reply.ok() || reply.status == Status::kFenced || reply.status == Status::kWrongDevice) {
-      co_return;
-    }
+// The list may be wrong, old or early, which must cost no claim or hand-over, and keep no dead worker's
+// blocks.
+Task<> DeviceAgent::keep_at(control::Site site, Attachment attachment) {
+  auto commands = std::make_unique<Channel>(
+      context_.runtime, site.tcp(), credential(attachment.device, attachment.incarnation), kAgentPatience);
+  commands->connect();
+  // As no incarnation, so that the device logs no rejection if this one has been fenced.
+  std::optional<Channel> looks(std::in_place, context_.runtime, site.tcp(),
+                               credential(DeviceId{}, Incarnation{}));
+  const Address address = Layout(site.blocks).heads.at(raw(context_.options.head));
+  Reply reply = co_await looks->load(address, sizeof(HeadRecord));
+  while (!reply.ok()) {
+    co_await sleep(context_.runtime, kLongestRetry);
+    reply = co_await looks->load(address, sizeof(HeadRecord));
   }
+  looks.reset();
+  const auto record = read_as<HeadRecord>(reply.payload);
+  if (!is_ours(record, attachment)) co_return;
+  keeper_ = std::make_unique<IncarnationKeeper>(context_, site, std::move(commands), record, true);
+  co_await keeper_->beat();
+  keeper_.reset();
+}
+
+void DeviceAgent::leave_last_site() {
+  at_last_site_ = {};
+  keeper_.reset();
 }
 
 // kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
@@ -203,8 +218,9 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   attachment.served |=
       attachment.device == look.device &&
       (has_had_turn(look.record, attachment) || (unseated_ && look.record.tenancy.number() > *unseated_));
+  next.outranked |= context_.rivals.contains(index_) && context_.rivals.at(index_);
   if (!context_.commit(next)) co_return Look{kUnsaved};
-  const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();
+  const bool has_rival = !ours && (attachment.served || next.outranked) && look.record.tenancy.is_live();
   if (!has_rival) context_.rivals.erase(index_);
   if (ours) co_return look;
 
@@ -229,6 +245,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   // A rival on any device keeps this agent off them all, or the head would be split between two machines.
   if (!context_.rivals.empty()) co_return Look{Status::kFenced};
 
+  leave_last_site();
   const std::optional<Attach> request = prepare(look, reply.now.time_since_epoch().count());
   if (!request) co_return Look{kUnsaved};
   if (obstacle_ == Status::kBanned) set_obstacle(Status::kOk);

@@ -9,14 +9,17 @@ namespace tenure::agent {
 class DeviceAgent {
  public:
   DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site);
+  // For a device that the list lacks: it only keeps the incarnation that it has there.
+  DeviceAgent(AgentContext& context, DeviceIndex index);
   ~DeviceAgent() { context_.rivals.erase(index_); }
 
   const control::Site& site() const { return site_; }
   Ticket ticket(Slot slot, Use use) const;
-  IncarnationKeeper* keeper() const { return keeper_.get(); }  // null while it is not attached
+  // Null while it is not attached, here or where the device last was.
+  IncarnationKeeper* keeper() const { return keeper_.get(); }
   Status obstacle() const { return obstacle_; }
   // Whether it beats where the device last was, because the device does not answer at site().
-  bool is_astray() const { return is_astray_; }
+  bool is_astray() const { return keeper_ && keeper_->site() != site_; }
 
  private:
   struct Look {
@@ -27,7 +30,8 @@ class DeviceAgent {
 
   Task<> run();
   Task<Look> attach();
-  Task<> beat_at(control::Site site, Attachment attachment);
+  Task<> keep_at(control::Site site, Attachment attachment);
+  void leave_last_site();
   Task<Look> try_to_attach(Channel& patient, Channel& hasty);
   Channel& commands_for(DeviceId device, Incarnation incarnation);
   Duration watch_rival(const HeadRecord& record);
@@ -45,7 +49,6 @@ class DeviceAgent {
   FenceCause cause_ = FenceCause::kNone;
   std::unique_ptr<Channel> commands_;  // of the incarnation to come, whose keeper takes it over
   std::unique_ptr<IncarnationKeeper> keeper_;
-  bool is_astray_ = false;
   std::optional<Incarnation> unseated_;  // by a fence in place of an attach, which was this agent's turn
   bool has_attached_ = false;            // in this run of the agent
   struct {
@@ -54,6 +57,7 @@ class DeviceAgent {
     Instant seen_at;
     Duration silence{};
   } rival_;
+  Task<> at_last_site_;
   Task<> task_;
 };
 

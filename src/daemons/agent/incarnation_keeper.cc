@@ -35,6 +35,7 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
                                      std::unique_ptr<Channel> commands, const HeadRecord& record,
                                      bool resumed)
     : context_(context),
+      site_(site),
       layout_(site.blocks),
       record_(layout_.heads.at(raw(context.options.head))),
       beat_(record.beat),

@@ -25,6 +25,7 @@ class IncarnationKeeper {
   // See core/protocol/rest.h. 0 while it beats as usual.
   Duration rest() const { return rest_; }
 
+  const control::Site& site() const { return site_; }
   const Identity& identity() const { return beats_.identity(); }
   std::optional<BlockCount> unbacked() const { return unbacked_; }
   Slots& slots() { return slots_; }
@@ -45,6 +46,7 @@ class IncarnationKeeper {
   Future<Reply> store_grace(DeviceTime until);
 
   AgentContext& context_;
+  const control::Site site_;
   const Layout layout_;
   const Address record_;
   uint64_t beat_;

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <set>
 
+#include "client/agent_link/life_lock.h"
 #include "client/agent_link/messages.h"
 #include "core/config/config.h"
 
@@ -41,7 +41,7 @@ Json format_site(const control::Site& site) {
 }
 
 State state_of(const Json& file) {
-  State state;
+  State state{.outranked = file.value("outranked", false)};
   for (const Json& worker : file.at("workers")) {
     state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {worker.at("use"), worker.at("name"),
                                                                 worker.at("version")};
@@ -55,11 +55,6 @@ State state_of(const Json& file) {
     if (device.contains("site")) attachment.site = site_of(device.at("site"));
   }
   return state;
-}
-
-bool is_unlinked(const Fd& file) {
-  struct stat status {};
-  return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
 Fd lock_folder(const std::filesystem::path& folder) {
@@ -93,11 +88,10 @@ std::string format_state(const State& state, Head head, std::string_view boot) {
                        {"seats", std::move(seats)}});
     if (attachment.site) devices.back()["site"] = format_site(*attachment.site);
   }
-  return dump({{"version", kStateVersion},
-               {"boot", boot},
-               {"head", head},
-               {"workers", workers},
-               {"devices", devices}});
+  Json file = {
+      {"version", kStateVersion}, {"boot", boot}, {"head", head}, {"workers", workers}, {"devices", devices}};
+  if (state.outranked) file["outranked"] = true;
+  return dump(file);
 }
 
 State parse_state(std::string_view text, Head head, std::string_view boot) {
@@ -221,16 +215,7 @@ Fd RunFolder::make_lock(Use use) {
   return open_file(lock_path(use), O_RDWR);
 }
 
-// F_OFD_GETLK sees a lock of either kind whoever holds it, in whatever PID namespace.
-bool RunFolder::is_locked(Use use) const {
-  const auto file = locks_.find(use);
-  if (file == locks_.end()) return false;
-  struct flock probe {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET
-  };
-  checked(fcntl(file->second.file.get(), F_OFD_GETLK, &probe), "cannot test a worker's lock");
-  return probe.l_type != F_UNLCK;
-}
+bool RunFolder::is_locked(Use use) const { return locks_.contains(use) && has_life_lock(file_of(use)); }
 
 std::filesystem::path RunFolder::testimony_path(Slot slot) const {
   return folder_ / fmt::format("testimony-{}", raw(slot));

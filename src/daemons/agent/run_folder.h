@@ -34,6 +34,7 @@ class RunFolder {
   // The file that the worker must lock to show that it lives.
   Fd make_lock(Use use);  // opened anew, so that a lock on it goes with the worker
   bool is_locked(Use use) const;
+  const Fd& file_of(Use use) const { return locks_.at(use).file; }
   void remove_lock(Use use);
   // The file in which the host's workers mark the permits of dropped claims.
   const Fd& permits() const { return permits_; }

@@ -3,7 +3,7 @@
 namespace tenure::agent {
 
 State State::part_of(Slot slot) const {
-  State part{{{slot, members.at(slot)}}, attachments};
+  State part{{{slot, members.at(slot)}}, attachments, outranked};
   for (auto& [device, attachment] : part.attachments) {
     std::erase_if(attachment.seats, [slot](const auto& seat) { return seat.first != slot; });
   }
@@ -12,6 +12,7 @@ State State::part_of(Slot slot) const {
 
 // Incarnations and epochs only rise, so the higher is the newer.
 void State::merge(const State& part) {
+  outranked |= part.outranked;
   for (const auto& [slot, member] : part.members) members[slot] = member;
   for (const auto& [device, theirs] : part.attachments) {
     Attachment& ours = attachments[device];

@@ -44,6 +44,7 @@ struct Attachment {
 struct State {
   std::map<Slot, AgentMember> members;
   std::map<DeviceIndex, Attachment> attachments;
+  bool outranked = false;  // it has seen another machine beat for its head, and may unseat nobody anywhere
 
   // What must be known for as long as the worker in `slot` lives. It is also kept in that worker's file.
   State part_of(Slot slot) const;

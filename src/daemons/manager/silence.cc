@@ -65,11 +65,11 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
   for (size_t head = 0; head < heads_.size(); ++head) {
     const HeadRecord& record = poll.records[head];
     Watched& watched = heads_[head];
-    const DeviceTime silent_since = std::max(silent_from(record), suspended_until);
+    const DeviceTime graced_until = next_fence_from(record);
+    const DeviceTime silent_since = std::max({silent_from(record), suspended_until, graced_until});
     const int64_t rest = record.tenancy.is_live() ? rest_of(record) / kPollInterval : 0;
     Hearing& hearing = (*hearings_)[head];
     if (std::exchange(watched.beats_anywhere, hearing.beats) != hearing.beats) watched.unheard = 0;
-    const DeviceTime graced_until = next_fence_from(record);
     watched.lateness = std::max<int64_t>(watched.lateness - 1, 0);
     if (!record.tenancy.is_live() || record.tenancy != watched.tenancy) {
       if (record.tenancy.is_live()) {
@@ -89,7 +89,7 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
       hearing = {hearing.beats + 1};
     } else if (counts) {
       ++watched.quiet;
-      ++watched.quiet_in_all;
+      if (poll.now >= graced_until) ++watched.quiet_in_all;
       ++watched.unheard;
     }
     // A late beat, or a worker's, may have been stored over a resting one.

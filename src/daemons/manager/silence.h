@@ -57,7 +57,7 @@ class Silence {
     int64_t lateness = 0;   // rises with each beat that came late, and falls with each poll
     int64_t rest = 0;       // the polls that its last beat asked for. The next two begin that far below 0
     int64_t quiet = -rest;  // polls since its last beat, or since the count started over
-    int64_t quiet_in_all = -rest;  // polls since its last beat
+    int64_t quiet_in_all = -rest;  // polls since its last beat, but for those in a grace
     uint64_t beats_anywhere = 0;
     int64_t unheard = 0;  // polls since that changed
     bool woken = false;

@@ -64,6 +64,22 @@ TEST_F(SilenceTest, GraceHoldsUntilItsEnd) {
   EXPECT_EQ(polls_to_fence(1, 1000), 600);
 }
 
+TEST_F(SilenceTest, AnAgentGetsAWholeTimeoutToReconnectIfItsGraceEndedInTheDevicesOutage) {
+  for (const bool manager_restarts : {false, true}) {
+    silence = Silence();
+    poll.header = {};
+    attach(2);
+    ASSERT_EQ(polls_to_fence(0, 1), 0);
+    poll.records[0].grace_until = poll.now + 60s;
+    // The other's silence leaves a long vigil on the device.
+    for (int polls = 0; polls < 500; ++polls) polls_to_fence(2, 1);
+    poll.now += 13s;
+    silence.start_over();
+    if (manager_restarts) silence = Silence();
+    EXPECT_EQ(polls_to_fence(1, 100), 31);
+  }
+}
+
 TEST_F(SilenceTest, HalfOfEightOrAllOfSevenIsNoMassSilence) {
   attach(8);
   EXPECT_EQ(polls_to_fence(4, 100), 30);

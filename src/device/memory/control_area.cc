@@ -97,7 +97,7 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   if (log(call, Op::kStore, status, range) != Status::kOk) return status;
   copy_in(call, range.address, bytes);
   if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
-    put(memory_.head(call.caller.head).heard_at, call.now);
+    note_beat(call);
   }
   if (memory_.layout().records.contains(range.address)) {
     const Address record =
@@ -108,6 +108,18 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
     if (told.has(WorkerRecord::kDenied)) put(memory_.head(call.caller.head).wanted_at, call.now);
   }
   return status;
+}
+
+void ControlArea::note_beat(const Call& call) {
+  HeadRecord& record = memory_.head(call.caller.head);
+  // However late a worker's beat is, it must not pass for that of an agent that came back.
+  if (call.caller.role == Role::kWorker) {
+    const std::lock_guard lock(
+        lock_of(memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, grace_until)));
+    if (get(record.grace_until) != DeviceTime())
+      put(record.grace_until, std::max(get(record.grace_until), call.now));
+  }
+  put(record.heard_at, call.now);
 }
 
 void ControlArea::copy_in(const Call& call, Address address, ByteView bytes) {

@@ -29,6 +29,7 @@ class ControlArea {
   struct alignas(kLineBytes) LineLock : SpinLock {};
   static constexpr size_t kLineLocks = 1021;  // a prime, so that no array's stride maps to a few of them
 
+  void note_beat(const Call& call);
   void copy_in(const Call& call, Address address, ByteView bytes);
   Status store_body(const Call& call, const Range& range, ByteView bytes);
   Status judge(const Call& call, const Cas& cas, uint64_t seen);

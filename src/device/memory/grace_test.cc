@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/protocol/sweep.h"
 #include "device/memory/testing.h"
 
 namespace tenure::device {
@@ -62,6 +63,83 @@ TEST(Grace, GoesToHostsThatHaveNotFollowedAMoveWhenAManagerHas) {
     EXPECT_EQ(rig.record(0).grace_until, kStart + 100s + kGrace);
     EXPECT_EQ(rig.record(1).grace_until, DeviceTime());
   }
+}
+
+TEST(Grace, GoesToEveryHostOnceWhenAManagerReachesARunningServerAtANewAddress) {
+  Rig rig({.server = ServerName{1}});
+  rig.answer_start();
+  rig.attach(0);
+  const auto after_dialling = [&](uint64_t name) {
+    rig.manager.now += 1s;
+    EXPECT_EQ(rig.manager.store(rig.layout.header.start + DeviceFile::kDialledOffset, name), Status::kOk);
+    return rig.record(0).grace_until;
+  };
+  EXPECT_EQ(after_dialling(1), DeviceTime());
+  EXPECT_EQ(after_dialling(3), kStart + 2s + kGrace);
+  EXPECT_EQ(after_dialling(3), kStart + 2s + kGrace);
+}
+
+class StoppedAgent : public testing::Test {
+ protected:
+  StoppedAgent() {
+    EXPECT_EQ(rig.claim(worker, 0, 3), Status::kOk);
+    set_grace(kStart + kGraceStep);
+  }
+  void set_grace(DeviceTime until) const {
+    const Address grace = rig.layout.heads.at(0) + offsetof(HeadRecord, grace_until);
+    EXPECT_EQ(agent.send_store(grace, bytes_of(until)).status(), Status::kOk);
+  }
+  bool is_fenced_after(Duration silence) {
+    rig.manager.now = kStart + silence;
+    return rig.manager.command(Op::kFence, Fence{Incarnation{1}, 0, Head{0}, FenceCause::kSilence}) ==
+           Status::kOk;
+  }
+
+  bool is_connected = true;
+  Rig rig{{.has_worker = [this](Head, Incarnation) { return is_connected; }}};
+  Client agent = rig.attach(0);
+  Client worker = rig.join(agent);
+  Client sibling =
+      rig.connect(Credential{rig.join(agent, 1).identity()}.for_purpose(Purpose::kWatch).identity);
+};
+
+TEST_F(StoppedAgent, HasItsWholeGraceIfASilentWorkerIsStillConnected) {
+  EXPECT_FALSE(is_fenced_after(kGraceStep));
+  EXPECT_EQ(rig.record(0).grace_until, kStart + kGrace);
+  EXPECT_TRUE(is_fenced_after(kGrace));
+}
+
+TEST_F(StoppedAgent, HasNoMoreThanItAskedForIfItsWorkersHaveHungUp) {
+  is_connected = false;
+  EXPECT_TRUE(is_fenced_after(kGraceStep));
+}
+
+TEST_F(StoppedAgent, HasItsWholeGraceIfAnEarlierServerHadTheWorkersConnections) {
+  is_connected = false;
+  rig.open(kStart + 1s);
+  EXPECT_FALSE(is_fenced_after(kGraceStep));
+  EXPECT_TRUE(is_fenced_after(kGrace));
+}
+
+TEST_F(StoppedAgent, HasNoGraceOnceItIsBack) {
+  set_grace({});
+  EXPECT_TRUE(is_fenced_after(3s));
+}
+
+TEST_F(StoppedAgent, SeemsStoppedHoweverLateAWorkersBeatIs) {
+  sibling.now += 20s;
+  ASSERT_EQ(sibling.store(rig.layout.heads.at(0) + offsetof(HeadRecord, beat), 1), Status::kOk);
+  EXPECT_TRUE(has_stopped_agent(rig.record(0)));
+}
+
+TEST_F(StoppedAgent, LeavesItToAWorkerToFenceAndSweepAnotherUntilItIsBack) {
+  set_grace({});
+  EXPECT_EQ(Rig::fence_slot(sibling, worker), Status::kMismatch);
+  set_grace(kStart + kGraceStep);
+  ASSERT_EQ(Rig::fence_slot(sibling, worker), Status::kOk);
+  EXPECT_EQ(sibling.command(Op::kSweep, SweepStep{Stale::kOfSlots}), Status::kOk);
+  EXPECT_EQ(rig.record(0).owned, 0);
+  EXPECT_EQ(rig.header().rejections, 0);
 }
 
 }  // namespace

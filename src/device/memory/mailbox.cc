@@ -1,5 +1,6 @@
 #include "device/memory/mailbox.h"
 
+#include "core/protocol/grace.h"
 #include "device/memory/leases.h"
 
 namespace tenure::device {
@@ -22,7 +23,8 @@ log::Record slot_record(const Call& call, Op op, const SlotCommand& command) {
 }  // namespace
 
 Mailbox::Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
-                 const Gate& gate, const CatchUp& catch_up, Bell bell, Clock clock)
+                 const Gate& gate, const CatchUp& catch_up, Bell bell, Clock clock, HasWorker has_worker,
+                 DeviceTime started)
     : memory_(memory),
       lanes_(lanes),
       staging_(staging),
@@ -31,7 +33,9 @@ Mailbox::Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census,
       gate_(gate),
       catch_up_(catch_up),
       bell_(bell ? std::move(bell) : [](std::optional<Head>) {}),
-      clock_(std::move(clock)) {}
+      clock_(std::move(clock)),
+      has_worker_(std::move(has_worker)),
+      started_(started) {}
 
 GateVerdict Mailbox::run(Call call, const Session& session, Op op, ByteView payload, Answer& answer) {
   const Head head = op == Op::kFence ? read_as<Fence>(payload).head : call.caller.head;
@@ -47,7 +51,8 @@ GateVerdict Mailbox::run(Call call, const Session& session, Op op, ByteView payl
   if (op == Op::kAttach) verdict.status = attach(call, session.identity, read_as<Attach>(payload), answer);
   if (op == Op::kFence) verdict.status = fence(call, read_as<Fence>(payload));
   if (op == Op::kOpenSlot) verdict.status = open_slot(call, read_as<SlotCommand>(payload));
-  if (op == Op::kFenceSlot) verdict.status = fence_slot(call, read_as<SlotCommand>(payload), answer);
+  if (op == Op::kFenceSlot)
+    verdict.status = fence_slot(call, session.identity, read_as<SlotCommand>(payload), answer);
   if (op == Op::kRing) verdict.status = ring(call, read_as<Head>(payload));
   const bool fenced = get(memory_.head(head).tenancy).fenced_through() != was_fenced;
   lock.unlock();
@@ -153,7 +158,9 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   }
   const bool is_silent = get(record.beat) == command.beat && get(record.grace_until) <= call.now &&
                          !gate_.may_have_shut_out(call.now);
-  if (command.incarnation != tenancy.number() || (command.cause == FenceCause::kSilence && !is_silent)) {
+  if (command.incarnation != tenancy.number() ||
+      (command.cause == FenceCause::kSilence &&
+       (!is_silent || spares_paused_workers(command.head, call.now)))) {
     return note(call, entry, Status::kMismatch);
   }
   const Identity agent{.key_generation = get(memory_.tokens(command.head).first_key), .head = command.head};
@@ -163,6 +170,21 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   command.workers_only != 0 ? fence_workers(call, command.head)
                             : fence_head(call, command.head, command.cause);
   return Status::kOk;
+}
+
+// The workers of a stopped agent fall silent if they are paused, too. But only the dead have hung up, so the
+// others get the whole grace. So do those that may have been paused since an earlier server had their links.
+bool Mailbox::spares_paused_workers(Head head, DeviceTime now) {
+  const Address address = memory_.layout().heads.at(raw(head));
+  HeadRecord seen;
+  control_.copy_out(address, room_of(seen));
+  if (!has_worker_ || !has_stopped_agent(seen) || now >= seen.heard_at + kGrace) return false;
+  const bool may_live =
+      has_worker_(head, seen.tenancy.number()) || (seen.heard_at < started_ && seen.owned > 0);
+  const std::lock_guard lock(control_.lock_of(address + offsetof(HeadRecord, grace_until)));
+  DeviceTime& until = memory_.head(head).grace_until;
+  if (may_live && get(until) == seen.grace_until) put(until, seen.heard_at + kGrace);
+  return may_live;
 }
 
 // Only their agent could know that they are dead.
@@ -242,10 +264,16 @@ Status Mailbox::open_slot(const Call& call, const SlotCommand& command) {
   return Status::kOk;
 }
 
-Status Mailbox::fence_slot(const Call& call, const SlotCommand& command, Answer& answer) {
+Status Mailbox::fence_slot(const Call& call, const Identity& who, const SlotCommand& command,
+                           Answer& answer) {
   const log::Record entry = slot_record(call, Op::kFenceSlot, command);
-  const Status status = call.verdict(call.caller.role == Role::kAgent);
+  const bool stands_in =
+      who.role == Role::kWorker && who.purpose == Purpose::kWatch && who.slot != command.slot;
+  const Status status = call.verdict(who.role == Role::kAgent || stands_in);
   if (status != Status::kOk) return note(call, entry, status);
+  // It may not have heard yet that the agent is back.
+  if (stands_in && get(memory_.head(who.head).grace_until) == DeviceTime())
+    return note(call, entry, Status::kMismatch);
 
   SlotRecord& slot = memory_.slot(call.caller.head, command.slot);
   if (get(slot.tenancy) == Tenancy(command.epoch, Standing::kLive)) {

@@ -14,9 +14,11 @@ class Mailbox {
  public:
   using Bell = decltype(DeviceOptions::ring);
   using Clock = decltype(DeviceOptions::clock);
+  using HasWorker = decltype(DeviceOptions::has_worker);
 
   Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
-          const Gate& gate, const CatchUp& catch_up, Bell bell, Clock clock);
+          const Gate& gate, const CatchUp& catch_up, Bell bell, Clock clock, HasWorker has_worker,
+          DeviceTime started);
 
   // REQUIRES: not in a section, and room for two records.
   GateVerdict run(Call call, const Session& session, Op op, ByteView payload, Answer& answer);
@@ -30,12 +32,13 @@ class Mailbox {
   Status obstacle_to_attach(const Identity& agent) const;
   bool must_await_sweep(Head head, DeviceTime now);
   Status fence(const Call& call, const Fence& command);
+  bool spares_paused_workers(Head head, DeviceTime now);
   void fence_head(Call call, Head head, FenceCause cause);
   void note_losses(const Call& call, Head head);
   void note_name(const Call& call, Owner worker, uint32_t epoch);
   void finish_head_fence(const Call& call, Head head);
   Status open_slot(const Call& call, const SlotCommand& command);
-  Status fence_slot(const Call& call, const SlotCommand& command, Answer& answer);
+  Status fence_slot(const Call& call, const Identity& who, const SlotCommand& command, Answer& answer);
   void finish_slot_fence(const Call& call, Head head, Slot slot);
   void fence_workers(Call call, Head head);
   Status ring(const Call& call, Head head);
@@ -55,6 +58,8 @@ class Mailbox {
   const CatchUp& catch_up_;
   Bell bell_;
   Clock clock_;
+  HasWorker has_worker_;
+  const DeviceTime started_;
   SparseArray<SpinLock> heads_{kMaxHeads};
 };
 

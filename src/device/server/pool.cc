@@ -176,6 +176,7 @@ device::DeviceOptions Pool::complete(const PoolOptions& options) {
   device.lanes = options.server.lanes.total();
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  device.has_worker = std::bind_front(&Server::has_worker, &server_);
   device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
   device.memory_left = [file = device.memory](uint64_t resident) {
     return memory_left(MemoryLimit::kHard, counts_against_limits(file) ? resident : 0);

@@ -49,6 +49,14 @@ std::vector<std::pair<Role, Head>> Roster::lacking(Feature feature) const {
   return found;
 }
 
+bool Roster::has_worker(Head head, Incarnation incarnation) const {
+  const MutexLock lock(mutex_);
+  const auto own = accounts_.find(Account::of({.head = head, .role = Role::kWorker}));
+  return own != accounts_.end() && std::ranges::any_of(own->second.entries, [&](const Entry* entry) {
+           return entry->who_.incarnation == incarnation;
+         });
+}
+
 bool Roster::has_room_for_extra(const Identity& who) const {
   const MutexLock lock(mutex_);
   const auto own = accounts_.find(Account::of(who));

@@ -41,6 +41,7 @@ class Roster {
 
   // Those with a connection that lacks the feature.
   std::vector<std::pair<Role, Head>> lacking(Feature feature) const;
+  bool has_worker(Head head, Incarnation incarnation) const;
   // Whether it has room to spare for a connection that its client can do without.
   bool has_room_for_extra(const Identity& who) const;
   uint64_t evictions() const;

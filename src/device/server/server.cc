@@ -148,6 +148,10 @@ std::vector<std::pair<Role, Head>> Server::lacking(Feature feature) const {
   return parts_->roster.lacking(feature);
 }
 
+bool Server::has_worker(Head head, Incarnation incarnation) const {
+  return parts_->roster.has_worker(head, incarnation);
+}
+
 bool Server::is_crowded() const { return parts_->roster.was_full_within(10s); }
 
 ServerCounters Server::counters() const {

@@ -66,6 +66,8 @@ class Server {
   ServerCounters counters() const;
   // Whether it has lately had more connections than it can keep. Safe from any thread.
   bool is_crowded() const;
+  // Whether a worker of that incarnation has a connection open. Safe from any thread.
+  bool has_worker(Head head, Incarnation incarnation) const;
   // The parties with a connection that lacks the feature.
   std::vector<std::pair<Role, Head>> lacking(Feature feature) const;
 

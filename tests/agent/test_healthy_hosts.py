@@ -1,4 +1,4 @@
-"""Open bugs of agents that stop, wait, or have another cluster.toml. journal/bugs has a file for each."""
+"""A healthy host loses nothing while its agent is stopped, waits, or has another cluster.toml."""
 
 import contextlib
 import json
@@ -93,7 +93,6 @@ def allow_for_a_fence(cluster, seconds=30):
     print("fenced for silence:", watch(is_fenced, seconds))
 
 
-@pytest.mark.xfail(reason="only a device's start gives that grace", raises=tenure.Fenced)
 def test_a_host_has_a_minute_to_follow_a_running_devices_new_address(configure):
     cluster = configure(transport="tcp")
     plain = text_of(cluster)
@@ -109,7 +108,6 @@ def test_a_host_has_a_minute_to_follow_a_running_devices_new_address(configure):
         assert is_kept(claim)
 
 
-@pytest.mark.xfail(reason="it counts as able to stand in", raises=pytest.fail.Exception)
 def test_a_worker_that_seldom_polls_keeps_its_claims_while_its_agent_is_stopped(tapped, tmp_path):
     program, library = tmp_path / "worker", [f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-ltenure"]
     run("c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", *library, "-o", program, input=POLLING_WORKER)
@@ -130,7 +128,6 @@ def test_a_worker_that_seldom_polls_keeps_its_claims_while_its_agent_is_stopped(
             worker.kill()
 
 
-@pytest.mark.xfail(reason="the late beat looks like an agent's", raises=tenure.Unavailable)
 def test_a_hand_over_waits_for_a_stopped_agent_though_a_workers_last_beat_is_late(tapped):
     cluster, tap = tapped()
     standing_in = cluster.spawn_worker(1)
@@ -146,7 +143,6 @@ def test_a_hand_over_waits_for_a_stopped_agent_though_a_workers_last_beat_is_lat
     assert host_1_accepts(cluster)
 
 
-@pytest.mark.xfail(reason="silence under a grace counts once that is over", raises=tenure.Unavailable)
 def test_an_agent_that_came_back_in_time_may_reconnect_to_a_restarted_device(tapped):
     cluster, tap = tapped()
     give_to_host_1(cluster)
@@ -165,7 +161,6 @@ def test_an_agent_that_came_back_in_time_may_reconnect_to_a_restarted_device(tap
     assert host_1_accepts(cluster)
 
 
-@pytest.mark.xfail(reason="it beats at the old address only for workers", raises=tenure.Unavailable)
 def test_a_hand_over_waits_for_a_host_that_has_a_devices_next_address(configure):
     cluster = configure(transport="tcp")
     file = OwnFile(cluster, 1)
@@ -175,7 +170,6 @@ def test_a_hand_over_waits_for_a_host_that_has_a_devices_next_address(configure)
     assert host_1_accepts(cluster)
 
 
-@pytest.mark.xfail(reason="it resumes on an unlisted device only for workers", raises=tenure.Unavailable)
 def test_a_hand_over_waits_on_a_device_that_a_restarted_agents_file_lacks(configure):
     cluster = configure(size="64MiB", transport="tcp")
     file, older = OwnFile(cluster, 1), text_of(cluster)
@@ -192,7 +186,6 @@ def test_a_hand_over_waits_on_a_device_that_a_restarted_agents_file_lacks(config
     assert host_1_accepts(cluster)
 
 
-@pytest.mark.xfail(reason="it knows a rival only where it has served", raises=tenure.Fenced)
 def test_a_machine_that_waits_for_its_head_does_not_take_it_on_an_added_device(configure, tmp_path):
     cluster = configure(size="64MiB", transport="tcp").start()
     folder = tmp_path / "later"
@@ -214,7 +207,6 @@ def test_a_machine_that_waits_for_its_head_does_not_take_it_on_an_added_device(c
             assert not watch(lambda: not is_kept(claim), 30)
 
 
-@pytest.mark.xfail(reason="at the old address its agent only beats", raises=pytest.fail.Exception)
 def test_a_dead_workers_blocks_come_back_while_its_host_has_a_devices_next_address(configure):
     cluster = configure(transport="tcp")
     file = OwnFile(cluster, 1)
