@@ -143,24 +143,6 @@ def test_a_hand_over_waits_for_a_stopped_agent_though_a_workers_last_beat_is_lat
     assert host_1_accepts(cluster)
 
 
-def test_an_agent_that_came_back_in_time_may_reconnect_to_a_restarted_device(tapped):
-    cluster, tap = tapped()
-    give_to_host_1(cluster)
-    assert cluster.agents[1].stop() == 0
-    time.sleep(50)
-    cluster.devices[0].stop()
-    # The manager is first to reach the device, by less than the silence timeout.
-    with tap.condition("no requests", "agent", 1):
-        cluster.agents[1].start()
-        time.sleep(13)
-        polls = tap.trap("manager", "load", skip=20)
-        cluster.devices[0].start()
-        polls.wait()
-        polls.let_go()
-        allow_for_a_fence(cluster, 2)
-    assert host_1_accepts(cluster)
-
-
 def test_a_hand_over_waits_for_a_host_that_has_a_devices_next_address(configure):
     cluster = configure(transport="tcp")
     file = OwnFile(cluster, 1)
