@@ -11,8 +11,8 @@ from faults import paused
 from harness import wait_until
 
 
-def test_a_hand_over_outlasts_the_fence_of_a_shut_down_hosts_workers(configure):
-    cluster = configure().start()
+def test_a_hand_over_outlasts_the_fence_of_a_shut_down_hosts_workers(tapped):
+    cluster, tap = tapped()
     stalled = cluster.spawn_worker(0)
     stalled.execute("claim = worker.claim(5)")
     gift = cluster.connect(1).claim(1)
@@ -20,7 +20,8 @@ def test_a_hand_over_outlasts_the_fence_of_a_shut_down_hosts_workers(configure):
     gift.give(0, "kv")
     cluster.agents[0].stop()
     with paused(stalled):
-        wait_until(lambda: cluster.status()["owned"] == 0)
+        # Without connections it looks dead. A dial may still be on its way.
+        wait_until(lambda: tap.reset("worker") or cluster.status()["owned"] == 0)
         assert cluster.status()["offered"] == 1
     cluster.agents[0].start()
     with pytest.raises(tenure.Fenced):
