@@ -59,6 +59,7 @@ Holdings::Holdings(const WorkerJob& job, TargetClient& client, Recorder& recorde
       most_under_way_(most_under_way(job)),
       buffers_(most_under_way_),
       holding_(job.workload.kinds.size()),
+      awaited_(holding_.size()),
       all_in_use_at_(holding_.size()),
       stamps_(job.workload.seed, Stream::kStamps, job.worker, getpid()) {
   PoolBlock end = 0;
@@ -87,6 +88,7 @@ ClaimId Holdings::claim(const Wish& wish) {
   const ClaimRequest request{wish.blocks, kind.contiguous,
                              kind.when_refused == WhenRefused::kWait && !filling};
   holding_[wish.kind] += wish.blocks;
+  awaited_[wish.kind] += wish.blocks;
   ++calls_;
   block_accesses_ += work_after_claim(entries_[id]);
   kind.replaces() && !filling ? client_.replace(id, request, evictors_[wish.kind])
@@ -221,6 +223,7 @@ void Holdings::give_up() {
 
 void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
   const TimedCall call = entries_[id].call;
+  awaited_[call.kind] -= call.blocks;
   --calls_;
   block_accesses_ -= work_after_claim(entries_[id]);
   if (answer.outcome == Outcome::kDone) {

@@ -73,6 +73,7 @@ class Holdings {
     return is_granted(id) && entry.call.kind == kind && entry.stamp != 0 && entry.accesses == entry.reads;
   }
   BlockCount holding(size_t kind) const { return holding_[kind]; }  // as if every call under way succeeds
+  BlockCount granted(size_t kind) const { return holding_[kind] - awaited_[kind]; }
   uint32_t size_of(ClaimId id) const { return entries_[id].call.blocks; }
   // Claims and releases, and the reads and writes that a closed loop must wait for, one for each block.
   size_t work_under_way() const { return calls_ + block_accesses_; }
@@ -172,6 +173,7 @@ class Holdings {
   std::vector<AccessId> spare_accesses_;
   std::vector<View> views_;
   std::vector<BlockCount> holding_;     // by kind
+  std::vector<BlockCount> awaited_;     // likewise
   std::vector<NextVictim> evictors_;    // by kind
   std::vector<Instant> all_in_use_at_;  // by kind: when an eviction last found that
   size_t calls_ = 0;

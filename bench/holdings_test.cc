@@ -43,6 +43,7 @@ class FakeClient : public TargetClient {
     answer(id, false, Outcome::kDone);
   }
   void replace(ClaimId id, ClaimRequest request, const NextVictim& next) override {
+    if (holds_inserts_up) return;
     if (const std::optional<ClaimId> victim = next()) {
       for (const PoolBlock block : claims_[*victim]) pool_.table[block] = {};
       pool_.released.push_back(claims_[*victim][0]);
@@ -84,6 +85,7 @@ class FakeClient : public TargetClient {
 
   Incarnation incarnation{1};
   bool rejects = false;
+  bool holds_inserts_up = false;
   bool brings_bytes = true;
   std::optional<Outcome> fails_accesses;
   Duration last_timeout{};
@@ -393,6 +395,18 @@ TEST_F(Bench, ReservesRaiseWhatCountsAsRoomByOnePointAtMost) {
   pool.fails_claims = Outcome::kRefused;
   for (const uint32_t blocks : {179, 180}) a.claim(blocks);
   EXPECT_EQ(board.kind(0, 0, 0).counts[Claims::kRefusedWithRoom], 1);
+}
+
+TEST_F(Bench, ABacklogOfInsertsReleasesNothing) {
+  Workload workload = two_hosts();
+  workload.kinds[0].when_refused = WhenRefused::kReplace;
+  workload.phases[0].fill = 2;
+  Host host(*this, 0, workload);
+  for (int claims = 0; claims < 100; ++claims) host.claim(4);
+  host.client.holds_inserts_up = true;
+  for (Duration time{}; time < 1s; time += 100us) host.load->offer(Instant(), time);
+  EXPECT_GT(host.holdings.holding(0), 2 * kBlocks);
+  EXPECT_EQ(host.holdings.granted(0), 400);
 }
 
 TEST_F(Bench, AnInsertEvictsTheOldestClaimThatIsNotLateOrIfAllAreLateAny) {

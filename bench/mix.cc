@@ -239,7 +239,10 @@ class Mix : public Load {
     if (state.burst_left == 0) {
       const size_t phase = demand_.second_at(due).phase;
       state.burst_left = random.between(1, workload_.phases[phase].burst);
-      state.claiming = static_cast<double>(holdings_.holding(kind)) < targets_.at(due, phase, kind);
+      // Inserts that wait in a full pool will only replace others, so a backlog must not empty the cache.
+      const bool replaces = workload_.kinds[kind].replaces() && workload_.phases[phase].fill > 1;
+      const BlockCount held = replaces ? holdings_.granted(kind) : holdings_.holding(kind);
+      state.claiming = static_cast<double>(held) < targets_.at(due, phase, kind);
     }
     --state.burst_left;
     if (state.claiming) {
