@@ -23,10 +23,19 @@ A first form went by a flag that half of the records lack, and left out workers 
 
 999 of the first 1,000 seeds now pass, as do 100 with faults on many devices, and 3,000 ordinary ones. With three devices or fewer the rule never applies.
 
-**Open: 618.** Its 64 devices each hold one or two claims of 252 blocks, so a third of the pool is crumbs. Shares are of the whole pool, so the first host is within its own, and the newcomer bears all of that loss: it has 4,788 blocks beside 12,600.
-Taking crumbs off the capacity would change every share, and they depend on whose claim is meant. `WaterLevelTest.ExpectedToFailTwoHostsShareTheLossToCrumbs` shows it.
+**618 was left.** Its 64 devices each hold one or two claims of 252 blocks, so a third of the pool is crumbs. Shares are of the whole pool, so the first host is within its own, and the newcomer bears all of that loss: it has 4,788 blocks beside 12,600.
+Taking crumbs off the capacity would change every share, and they depend on whose claim is meant.
 
-## Still open
+## The third try: waste is in no share
 
-Seed 100 failed again at `4af3174f`: a cache's sibling had 2,624 blocks and was due 3,024. It passes at `052b32f6`, though nothing was mended for it, and it was not traced.
-There, seed 372 is the one failure among the first 600 with `--many-devices --only-full-pool`: the late host has 5,538 blocks, and is due 5,782.
+A model traced seed 372, and it is 618 again. Claims of 213 blocks can fill only 18,318 of its 25,841. The first host stayed within its half, at 12,780, and the late one had the other 5,538.
+
+**Fix.** The managers divide the pool less the crumbs that no worker that wants more could use. That is by the smallest such claim, so one worker with small claims ends the waste, and gets those blocks.
+A host with small claims of its own must not fall below its due for another's large ones, so the waste costs it at most a sixteenth, plus its own largest claim for each device. For that, an idle worker now records the size of its last claim.
+
+**The check.** The simulation took one claim for each device past three off the pool, which was half of that seed's. It now takes off only what claims of that size can never fill, less three claims.
+That much must stay: no division of 18,318 blocks gives two hosts nine tenths of 12,920 each.
+
+**Cost.** One more search for a level in each division, while there is waste. **Tests:** `WaterLevelTest.TwoHostsShareTheLossToCrumbs`, and seeds 372 and 618 in `simulation_many_full_devices`.
+
+Seed 100 once failed at `4af3174f`, where a cache's sibling had 2,624 blocks and was due 3,024. It has passed since, and was not traced.

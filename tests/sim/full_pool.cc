@@ -116,8 +116,10 @@ class FullPool {
     late.hoard({size, std::array{Greed::kRetries, Greed::kWaits, Greed::kReplaces}[chance_.below(3)], end});
     run_until(joins + kJoining);
     scheduler_.count("hosts that joined a full pool");
-    // On each device, less than a claim is of no use. kDuePart allows for three.
-    const BlockCount crumbs = size * beyond(world_.in_pool().size(), 3);
+    // What is left of each device once it holds all the claims that it can. kDuePart allows for three claims.
+    BlockCount crumbs = 0;
+    for (const Server* server : world_.in_pool()) crumbs += server->witness.capacity % size;
+    crumbs = beyond(crumbs, 3 * size);
     const double half = static_cast<double>(world_.blocks - crumbs) / 2;
     expect("the late host", world_.blocks_of(late.head), kDuePart * half);
     expect("the first host", world_.blocks_of(first.head), kDuePart * half);
