@@ -138,6 +138,7 @@ TEST_P(Scaled, ExpectedToFailANewcomerGetsItsShareThoughWorkersCanSendLessThanTh
   const PhaseFigures joining =
       play(workload, {.packets_per_second = 70000, .reserves = true, .shared_packets_per_second = 6000})
           .back();
+  ASSERT_GT(joining.last_host_held, 0.5) << "lost races have stopped its growth";
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(joining.last_host_held, 0.9), "");
 }
 

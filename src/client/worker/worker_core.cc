@@ -136,7 +136,10 @@ void WorkerCore::tick() {
   std::exchange(busy_, false) ? tick_within(hold()) : stock_.stop_watching();
   collect();
   refill_.tend(true);
-  const bool gathers = gathering_.stands(runtime_.now()) || claimer_.held_back() < claimer_.most_kept();
+  const int64_t most_kept = claimer_.most_kept();
+  if (most_kept > 0 && !gathering_.stands(runtime_.now()))
+    router_.send_releases(beyond(claimer_.held_back(), most_kept));
+  const bool gathers = gathering_.stands(runtime_.now()) || most_kept > 0;
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
     // With no manager, nothing would give back what a rival gained from each victim.

@@ -7,12 +7,14 @@ namespace tenure::worker {
 namespace {
 
 constexpr BlockCount kFewFree = 32;  // the part of the pool
+constexpr Duration kMemory = 5s;
 
 }  // namespace
 
 void FairShare::follow(const Figures& fresh, Instant until) {
   figures_ = fresh;
   until_ = until;
+  remembered_until_ = until + kMemory;
   last_limit_ = limit();
   last_most_reserved_ = fresh.most_reserved;
   const BlockCount free = std::reduce(fresh.free.begin(), fresh.free.end(), BlockCount{});
@@ -24,6 +26,11 @@ void FairShare::follow(const Figures& fresh, Instant until) {
   const auto moved = static_cast<BlockCount>(std::ceil(2 * fresh.move * static_cast<double>(there)));
   free_or_own_ = there + fresh.free[place];
   keep_ = moved > 0 ? beyond(there, moved) : Figures::kNoShare;
+}
+
+void FairShare::remember_longer() {
+  if (had_figures_lately())
+    remembered_until_ = std::clamp(runtime_.now() + kMemory, remembered_until_, until_ + kLongestLapse);
 }
 
 bool FairShare::is_contested() const {

@@ -8,6 +8,7 @@ namespace tenure::worker {
 class FairShare {
  public:
   static constexpr int64_t kNoLimit = INT64_MAX / 4;
+  static constexpr Duration kLongestLapse = 30s;  // of the figures. After that there is no manager
 
   FairShare(const Router& router, const Demand& demand) : router_(router), demand_(demand) {}
 
@@ -19,6 +20,8 @@ class FairShare {
   Instant until() const { return until_; }
   Instant figures_at() const { return until_ - kFiguresLast; }
   // Figures lapse in an overload too, so that alone does not show that there is room.
+  bool had_figures_lately() const { return runtime_.now() < remembered_until_; }
+  void remember_longer();  // the worker is overloaded
   bool room_is_short() const { return had_figures_lately() || demand_.is_pressing(); }
   std::optional<BlockCount> recent_limit() const {
     return last_limit_ && had_figures_lately() ? last_limit_ : std::nullopt;
@@ -52,7 +55,6 @@ class FairShare {
   BlockCount free_for(size_t device, BlockCount blocks) const;
 
  private:
-  bool had_figures_lately() const { return runtime_.now() < until_ + 5s; }
   bool few_are_free() const;
   int64_t spare() const;
   int64_t bounded_allowance(BlockCount blocks) const;
@@ -67,6 +69,7 @@ class FairShare {
   bool others_take_the_last_ = false;
   BlockCount not_others_ = 0;  // blocks that were free or its own, by the latest figures
   Instant until_ = Instant::min() + kFiguresLast;
+  Instant remembered_until_ = Instant::min();
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
 };
