@@ -400,13 +400,13 @@ TEST_F(Bench, ReservesRaiseWhatCountsAsRoomByOnePointAtMost) {
 TEST_F(Bench, ABacklogOfInsertsReleasesNothing) {
   Workload workload = two_hosts();
   workload.kinds[0].when_refused = WhenRefused::kReplace;
-  workload.phases[0].fill = 2;
+  workload.phases[0].fill = 3;
   Host host(*this, 0, workload);
-  for (int claims = 0; claims < 100; ++claims) host.claim(4);
+  while (host.load->fill()) host.settle();
   host.client.holds_inserts_up = true;
   for (Duration time{}; time < 1s; time += 100us) host.load->offer(Instant(), time);
   EXPECT_GT(host.holdings.holding(0), 2 * kBlocks);
-  EXPECT_EQ(host.holdings.granted(0), 400);
+  EXPECT_EQ(host.holdings.granted(0), kBlocks);
 }
 
 TEST_F(Bench, AnInsertEvictsTheOldestClaimThatIsNotLateOrIfAllAreLateAny) {
