@@ -3,6 +3,7 @@
 import functools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -98,6 +99,7 @@ def exercise(
     if broken := [name for name, outcome in outcomes.items() if outcome.violations]:
         keep_logs(cluster, folder)
         pytest.fail(f"seed {stage.seed} broke {broken}; the history is in {folder}")
+    assert int(re.search(r"machines stalled (\d+)%", report)[1]) <= 50, "stalls excused most of this run"
     assert {name: outcomes[name].exercised for name in times} == dict(times)
     shutil.rmtree(folder)
     return {name for name, outcome in outcomes.items() if not outcome.exercised}

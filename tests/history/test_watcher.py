@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from actors import start_watcher
 
@@ -21,23 +23,32 @@ while sys.stdin.readline():
 """
 
 
-def test_a_held_thread_is_noted_under_the_name_of_its_process(tmp_path):
-    script, pipe, tape = (tmp_path / name for name in ("roles.py", "roles.py.pipe", "watcher.tape"))
-    script.write_text(HELD)
-    os.mkfifo(pipe)
-    argv = [sys.executable, script, json.dumps({"name": "held"})]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+def test_a_wait_in_the_kernel_excuses_only_a_recorded_process_and_only_itself(tmp_path):
+    tape = tmp_path / "watcher.tape"
 
-    def is_noted():
-        held.stdin.write(b"\n")
-        assert held.stdout.readline()
+    def start(name):
+        (tmp_path / name).write_text(HELD)
+        os.mkfifo(tmp_path / f"{name}.pipe")
+        argv = [sys.executable, tmp_path / name, json.dumps({"name": "held"})]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        return subprocess.Popen(argv, env=native_env(), **pipes, **UNFORKED)
+
+    def hold(process):
+        process.stdin.write(b"\n")
+        assert process.stdout.readline()
         time.sleep(0.2)
-        pipe.write_bytes(b"")
-        return tape.exists() and '"of":"held"' in tape.read_text()
+        Path(f"{process.args[1]}.pipe").write_bytes(b"")
+
+    def is_noted_twice():
+        hold(daemon)
+        hold(recorded)
+        return tape.exists() and tape.read_text().count('"of":"held"') > 1
 
     with (
         start_watcher(tmp_path, "watcher") as watcher,
-        subprocess.Popen(argv, env=native_env(), **pipes, **UNFORKED) as held,
+        start("daemon.py") as daemon,
+        start("roles.py") as recorded,
     ):
-        wait_until(is_noted, 120)
+        wait_until(is_noted_twice, 120)
     assert watcher.returncode == 0
+    assert not re.search(rf'"thread":"{daemon.pid} .* D"', tape.read_text())

@@ -14,7 +14,9 @@ from pathlib import Path
 
 from tape import STALL, TICK, Tape, now, waits_for_a_core
 
-HELD = "RDt"  # wants a core, waits for a page or a lock in the kernel, or is stopped by a tracer
+HELD = "Rt"  # wants a core, or is stopped by a tracer
+# Waits for a disk, a page or a lock. A daemon's stall stops every clock, and such a wait may be its own doing.
+IN_KERNEL = "D"
 LOOKS_PER_LISTING = 3
 BLIND = 0.06  # a look that is this late may have missed a stall that matters, and so counts as one
 
@@ -52,7 +54,7 @@ class Thread:
         with contextlib.suppress(OSError):  # it has ended
             stat = os.pread(self.stat, 64, 0).decode(errors="replace")
             name_and_state = stat[: stat.rindex(")") + 3]
-            if name_and_state[-1] in HELD:
+            if (state := name_and_state[-1]) in HELD or (state == IN_KERNEL and self.actor()):
                 ran = (self.folder / "schedstat").read_bytes().split()[0]
                 if ran == self.ran and moment - self.since > STALL:
                     self.stalled = self.stalled or {"of": self.actor(), "thread": name_and_state}
