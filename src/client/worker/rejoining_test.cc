@@ -42,12 +42,39 @@ class OneDeviceBehind : public testing::Test {
   auto note() {
     return [this](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); };
   }
+  // Of a claim that another worker of the host has made under `next`.
+  Permit siblings_permit(size_t device) {
+    Grant only = next;
+    only.devices[1 - device].credential.reset();
+    other.release(held[device], 1s, [](const Result<bool>&) {});
+    sibling.update(only);
+    pool.pass(10ms);
+    sibling.claim({1}, 1s, [&](Result<Handle> claim) { held[device] = claim.value(); });
+    pool.pass(10ms);
+    const DeviceSession& session = held[device]->tenancy->session;
+    const TableEntry entry = held[device]->entries[0];
+    return {session.pool_block(entry.block), entry.word.bits(), session.era()};
+  }
+  void load(WorkerCore& worker, const Permit& permit) {
+    answer.clear();
+    worker.access_permitted(std::array{PermitRun{permit, 0, 1}}, Target(byte), 10s, [this](Result<> loaded) {
+      answer = loaded.ok() ? "loaded" : loaded.error().what();
+    });
+    pool.pass(10ms);
+  }
+  void load_before_the_grant(WorkerCore& worker) {
+    load(worker, siblings_permit(1));
+    worker.update(next);
+    pool.pass(10ms);
+  }
 
   control::TestPool pool;
   Grant grant = grant_on_new_devices(pool, 2, kBlocks);
   Grant next;
   std::string answer;
+  std::array<std::byte, 1> byte{};
   WorkerCore core{pool};
+  WorkerCore sibling{pool};
   WorkerCore other{pool};
   std::array<Handle, 2> held;
 };
@@ -92,6 +119,60 @@ TEST_F(OneDeviceBehind, SuchAnAcceptPassesOverASilentOneInTime) {
   core.extents().accept("tag", kBlocks, 0s, note());
   pool.pass(100ms);
   EXPECT_EQ(answer, "granted");
+}
+
+TEST_F(OneDeviceBehind, AnAcceptTakesTheOnlyOfferThoughItsDeviceIsLate) {
+  core.extents().accept("tag", kBlocks, 20s, note());
+  pool.lag[1] = 200ms;
+  pool.pass(10s);
+  other.extents().give(held[1], 0, "tag", 60s, 5s, [](const Result<>& given) { EXPECT_TRUE(given.ok()); });
+  pool.pass(8s);
+  EXPECT_EQ(answer, "granted");
+}
+
+TEST_F(OneDeviceBehind, ABanThatOnlyTheLastDeviceHasToldOfEndsAClaimAtOnce) {
+  WorkerCore banned{pool};
+  grant.devices[0].credential = grant.devices[1].credential = std::nullopt;
+  grant.devices[0].obstacle = Status::kBroken;
+  grant.devices[1].obstacle = Status::kBanned;
+  banned.update(grant);
+  banned.claim({1}, 10s, note());
+  pool.pass(10ms);
+  EXPECT_EQ(answer, fenced(FenceCause::kBan).what());
+}
+
+TEST_F(OneDeviceBehind, APermitOfTheNextIncarnationWaitsForItsGrant) {
+  fence();
+  load_before_the_grant(core);
+  EXPECT_EQ(answer, "loaded");
+}
+
+TEST_F(OneDeviceBehind, SoDoesOneOfNewMemory) {
+  next = grant;
+  grant.devices[1].credential->identity.device = DeviceId{UINT64_MAX / 3};
+  core.update(grant);
+  load_before_the_grant(core);
+  EXPECT_EQ(answer, "loaded");
+}
+
+TEST_F(OneDeviceBehind, AndOneOfAnAddedDevice) {
+  next = grant;
+  grant.devices.pop_back();
+  WorkerCore behind{pool};
+  behind.update(grant);
+  load_before_the_grant(behind);
+  EXPECT_EQ(answer, "loaded");
+}
+
+TEST_F(OneDeviceBehind, OnlyTheFirstPermitOfLostMemoryWaits) {
+  next = grant;
+  Permit old = siblings_permit(1);
+  old.era ^= UINT64_MAX / 3;
+  load(core, old);
+  pool.pass(200ms);
+  EXPECT_EQ(answer, fenced(FenceCause::kDeviceLost).what());
+  load(core, old);
+  EXPECT_EQ(answer, fenced(FenceCause::kDeviceLost).what());
 }
 
 }  // namespace

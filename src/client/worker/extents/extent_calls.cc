@@ -376,24 +376,26 @@ void ExtentCalls::match_offers() {
 bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   const Instant now = runtime_.now();
   const offers::Offer* first = nullptr;
+  std::pair<bool, Instant> best;  // in a hurry, a late device's offers come last
   size_t place = 0;
   bool all_read = true;
   for (size_t device = 0; device < router_.devices(); ++device) {
-    if (now >= accepting->hurries_at && !router_.is_prompt(device)) continue;
-    all_read &= !router_.is_rejoining(device);
+    const bool is_awaited = now < accepting->hurries_at || router_.is_prompt(device);
+    all_read &= !(is_awaited && router_.is_rejoining(device));
     if (!router_.answers(device)) continue;
     if (accepted_eras_ && !accepted_eras_->contains(router_.tenancy(device)->session.era())) continue;
     const ReadyOffers& ready = devices_[device].ready;
     if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
         ready.reader.lock() != router_.tenancy(device)) {
-      all_read = false;
+      all_read &= !is_awaited;
       continue;
     }
     const auto found = std::ranges::find_if(ready.offers, [&](const offers::Offer& offer) {
       return offer.terms.tag.view() == accepting->tag && ready.due(offer) > now;
     });
     if (found == ready.offers.end()) continue;
-    if (first == nullptr || ready.due(*found) < devices_[place].ready.due(*first)) {
+    if (const std::pair rank(!is_awaited, ready.due(*found)); first == nullptr || rank < best) {
+      best = rank;
       first = &*found;
       place = device;
     }

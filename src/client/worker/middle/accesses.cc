@@ -11,6 +11,8 @@
 namespace tenure::worker {
 namespace {
 
+constexpr Duration kGrantsLag = 200ms;  // between two workers of a host that both run
+
 void check_bounds(const Holding& holding, uint64_t offset, const Buffer& buffer) {
   const uint64_t size = holding.entries.size() * kBlockBytes;
   if (offset > size || buffer.size() > size - offset) {
@@ -71,15 +73,11 @@ int gravity(const Result<>& result) {
 
 class Accesses::Deferred final : public Cancellable, public std::enable_shared_from_this<Deferred> {
  public:
-  Deferred(const Router& router, size_t device, Duration timeout, Done<> done, Start start)
-      : device_(device),
-        deadline_(router.runtime().now() + timeout),
-        done_(std::move(done)),
-        start_(std::move(start)),
-        limit_(router.runtime().at(deadline_,
-                                   [this, &router] { end(no_tenancy(router.grant().devices[device_])); })) {}
+  Deferred(Instant deadline, Done<> done, Awaits awaits, Start start)
+      : deadline_(deadline), done_(std::move(done)), awaits_(std::move(awaits)), start_(std::move(start)) {}
 
-  size_t device() const { return device_; }
+  void limit(Runtime::Timer timer) { limit_ = std::move(timer); }
+  bool lacks_grant() const { return awaits_(); }
   bool waits() const { return done_ != nullptr; }
 
   void start(Instant now) {
@@ -92,15 +90,14 @@ class Accesses::Deferred final : public Cancellable, public std::enable_shared_f
     end(interrupted());
     if (const auto started = started_.lock()) started->cancel();
   }
-
- private:
   void end(Error error) {
     if (waits()) std::exchange(done_, nullptr)(std::move(error));
   }
 
-  const size_t device_;
+ private:
   const Instant deadline_;
   Done<> done_;
+  const Awaits awaits_;
   Start start_;
   Runtime::Timer limit_;
   Cancel started_;
@@ -111,16 +108,45 @@ bool Accesses::awaits_tenancy(size_t device) const {
   return !router_.tenancy(device) && !closed_ && !ticket.removed && ticket.obstacle != Status::kBanned;
 }
 
-Cancel Accesses::defer(size_t device, Duration timeout, Done<> done, Start start) const {
+// Another worker may have had its grant first. Nothing tells new memory from old but that grant.
+bool Accesses::may_be_ahead(const Permit& permit) const {
+  if (closed_ || router_.obstacle() == Status::kBanned) return false;
+  const std::optional<size_t> device = device_of(permit);
+  if (!device) return true;
+  const auto& tenancy = router_.tenancy(*device);
+  if (!tenancy) return false;
+  const Identity& me = tenancy->session.identity();
+  return Word(permit.word).owner().head() == me.head && (permit.era ^ raw(me.device)) > raw(me.incarnation);
+}
+
+Cancel Accesses::defer(Wait wait, Duration timeout, Done<> done, Start start) const {
   if (deferred_.size() == deferred_.capacity()) std::erase_if(deferred_, std::not_fn(&Deferred::waits));
-  return deferred_.emplace_back(
-      std::make_shared<Deferred>(router_, device, timeout, std::move(done), std::move(start)));
+  Deferred& access = *deferred_.emplace_back(std::make_shared<Deferred>(
+      deadline_after(timeout).at, std::move(done), std::move(wait.lasts), std::move(start)));
+  access.limit(router_.runtime().after(
+      std::min(wait.most, timeout), [&access, in_vain = std::move(wait.in_vain)] { access.end(in_vain()); }));
+  return deferred_.back();
+}
+
+Accesses::Wait Accesses::for_tenancy(size_t device) const {
+  return {[=, this] { return awaits_tenancy(device); }, Duration::max(),
+          [=, this] { return no_tenancy(router_.grant().devices[device]); }};
+}
+
+std::optional<Accesses::Wait> Accesses::wait_for(const Permit& permit) const {
+  if (const auto device = device_of(permit); device && awaits_tenancy(*device)) return for_tenancy(*device);
+  if (!may_be_ahead(permit) || ungranted_eras_.contains(permit.era)) return std::nullopt;
+  return Wait{[=, this] { return may_be_ahead(permit); }, kGrantsLag,
+              [=, this] {
+                ungranted_eras_.insert(permit.era);
+                return obstacle_to(permit).value_or(interrupted());
+              }};
 }
 
 void Accesses::resume_accesses() {
   for (const std::shared_ptr<Deferred>& access : std::exchange(deferred_, {})) {
     if (!access->waits()) continue;
-    awaits_tenancy(access->device()) ? deferred_.push_back(access) : access->start(router_.runtime().now());
+    access->lacks_grant() ? deferred_.push_back(access) : access->start(router_.runtime().now());
   }
 }
 
@@ -147,15 +173,14 @@ Cancel Accesses::access_many(std::span<const Access> accesses, Duration timeout,
       });
 }
 
-size_t Accesses::device_at(uint64_t pool_address, uint64_t length) const {
+std::optional<size_t> Accesses::device_at(uint64_t pool_address, uint64_t length) const {
   for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
     const Ticket& ticket = router_.grant().devices[device];
     const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
     const uint64_t size = ticket.blocks * kBlockBytes;
     if (address < size && length <= size - address) return device;
   }
-  throw std::invalid_argument(
-      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+  return std::nullopt;
 }
 
 Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) const {
@@ -165,10 +190,15 @@ Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeo
         fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
   }
   if (closed_) return fail(done, worker_closed());
-  const size_t device = device_at(pool_address, length);
+  const std::optional<size_t> place = device_at(pool_address, length);
+  if (!place) {
+    throw std::invalid_argument(
+        fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+  }
+  const size_t device = *place;
   const Ticket& ticket = router_.grant().devices[device];
   if (awaits_tenancy(device)) {
-    return defer(device, timeout, std::move(done), [=, this](Duration left, Done<> later) {
+    return defer(for_tenancy(device), timeout, std::move(done), [=, this](Duration left, Done<> later) {
       return access_raw(pool_address, buffer, left, std::move(later));
     });
   }
@@ -185,11 +215,14 @@ Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeo
 }
 
 // A word can recur in another era, so the device cannot judge such a permit.
-std::optional<Error> Accesses::obstacle_to(const Permit& permit, size_t device) const {
-  const Ticket& ticket = router_.grant().devices[device];
+std::optional<Error> Accesses::obstacle_to(const Permit& permit) const {
+  if (closed_) return worker_closed();
+  const std::optional<size_t> device = device_of(permit);
+  if (!device) return unavailable("this worker knows of no device with that permit's block");
+  const Ticket& ticket = router_.grant().devices[*device];
   if (ticket.removed) return fenced(FenceCause::kDeviceLost);
-  if (!router_.tenancy(device)) return no_tenancy(ticket);
-  const DeviceSession& session = router_.tenancy(device)->session;
+  if (!router_.tenancy(*device)) return no_tenancy(ticket);
+  const DeviceSession& session = router_.tenancy(*device)->session;
   if (permit.era == session.era()) return std::nullopt;
   const Identity& me = session.identity();
   if (Word(permit.word).owner().head() != me.head) return error_for(Status::kNotOwner, {});
@@ -205,7 +238,7 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
                                   Done<> done, bool patient) const {
   absl::InlinedVector<std::pair<size_t, RawRuns>, 1> by_device;
   std::optional<Error> error;
-  std::optional<size_t> awaited;
+  std::optional<Wait> wait;
   uint64_t position = 0;
   for (const auto& [permit, offset, length] : runs) {
     if (offset > kBlockBytes || length > kBlockBytes - offset) {
@@ -214,23 +247,31 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
     }
     if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
       throw std::invalid_argument("that is not a claim's permit");
-    const size_t device = device_at(permit.block * kBlockBytes, kBlockBytes);
-    if (awaits_tenancy(device)) awaited = device;
-    if (!error && awaited != device) error = closed_ ? worker_closed() : obstacle_to(permit, device);
+    const uint64_t start = std::exchange(position, position + length);
+    const std::optional<size_t> place = device_of(permit);
+    if (std::optional<Error> obstacle = obstacle_to(permit); obstacle || !place) {
+      if (std::optional<Wait> remedy = wait_for(permit)) {
+        wait = std::move(remedy);
+      } else if (!error) {
+        error = std::move(obstacle);
+      }
+      continue;
+    }
+    const size_t device = *place;
     auto* own = std::ranges::find(by_device, device, &std::pair<size_t, RawRuns>::first);
     if (own == by_device.end()) own = &by_device.emplace_back();
     own->first = device;
     const Address address{(permit.block - router_.grant().devices[device].first_block) * kBlockBytes +
                           offset};
-    own->second.push_back({std::exchange(position, position + length), {address, length, Word(permit.word)}});
+    own->second.push_back({start, {address, length, Word(permit.word)}});
   }
   if (runs.empty() || position != buffer.size()) {
     throw std::invalid_argument(fmt::format("there are {} runs of {} bytes, but buffers of {}", runs.size(),
                                             position, buffer.size()));
   }
   if (error) return fail(done, *error);
-  if (awaited) {
-    return defer(*awaited, timeout, std::move(done),
+  if (wait) {
+    return defer(std::move(*wait), timeout, std::move(done),
                  [=, this, all = std::vector(runs.begin(), runs.end())](Duration left, Done<> later) {
                    return access_permitted(all, buffer, patient ? timeout : left, std::move(later), patient);
                  });

@@ -1,6 +1,8 @@
 // A program's reads and writes: checks them, finds their devices, and starts a transfer on each.
 #pragma once
 
+#include <set>
+
 #include "client/worker/middle/transfer.h"
 #include "client/worker/router.h"
 #include "tenure/permit.h"
@@ -37,19 +39,33 @@ class Accesses {
  private:
   class Deferred;
   using Start = absl::AnyInvocable<Cancel(Duration left, Done<>)>;
+  using Awaits = std::function<bool()>;
+  // For a grant.
+  struct Wait {
+    Awaits lasts;
+    Duration most{};
+    std::function<Error()> in_vain;
+  };
 
   // As when the device was away while the worker joined.
   bool awaits_tenancy(size_t device) const;
-  Cancel defer(size_t device, Duration timeout, Done<> done, Start start) const;
+  bool may_be_ahead(const Permit& permit) const;
+  Wait for_tenancy(size_t device) const;
+  std::optional<Wait> wait_for(const Permit& permit) const;
+  Cancel defer(Wait wait, Duration timeout, Done<> done, Start start) const;
   Deadline deadline_after(Duration timeout) const { return {router_.runtime().now() + timeout, timeout}; }
-  // Throws unless those bytes of the pool lie within one device.
-  size_t device_at(uint64_t pool_address, uint64_t length) const;
-  std::optional<Error> obstacle_to(const Permit& permit, size_t device) const;
+  // Nothing unless those bytes of the pool lie within one device.
+  std::optional<size_t> device_at(uint64_t pool_address, uint64_t length) const;
+  std::optional<size_t> device_of(const Permit& permit) const {
+    return device_at(permit.block * kBlockBytes, kBlockBytes);
+  }
+  std::optional<Error> obstacle_to(const Permit& permit) const;
 
   const Router& router_;
   HoldingLedger& ledger_;
   const bool& closed_;
   mutable std::vector<std::shared_ptr<Deferred>> deferred_;
+  mutable std::set<uint64_t> ungranted_eras_;  // each was awaited in vain once
 };
 
 }  // namespace tenure::worker
