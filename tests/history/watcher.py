@@ -15,7 +15,7 @@ from pathlib import Path
 from tape import STALL, TICK, Tape, now, waits_for_a_core
 
 HELD = "Rt"  # wants a core, or is stopped by a tracer
-# Waits for a disk, a page or a lock. A daemon's stall stops every clock, and such a wait may be its own doing.
+# Waits for a disk, a page or a lock. A daemon's stall stops every clock, and this may be its own doing.
 IN_KERNEL = "D"
 LOOKS_PER_LISTING = 3
 BLIND = 0.06  # a look that is this late may have missed a stall that matters, and so counts as one

@@ -11,7 +11,7 @@
 namespace tenure::worker {
 namespace {
 
-constexpr Duration kGrantsLag = 200ms;  // between two workers of a host that both run
+constexpr Duration kGrantsLag = 80ms;  // between two workers of a host that both run
 
 void check_bounds(const Holding& holding, uint64_t offset, const Buffer& buffer) {
   const uint64_t size = holding.entries.size() * kBlockBytes;
