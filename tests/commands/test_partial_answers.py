@@ -1,11 +1,9 @@
 """No command calls the unknown good, or the partial whole."""
 
-import contextlib
 import json
 import os
 import re
 import shutil
-import signal
 import struct
 import subprocess
 import time
@@ -17,7 +15,7 @@ import tenure
 from fixtures import run_with_own_mounts
 from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from monitoring import address, get
-from racks import rotate_to_the_end
+from racks import following, rotate_to_the_end
 from wiretap import Link
 
 
@@ -48,19 +46,6 @@ def test_the_list_of_quotas_says_which_device_it_lacks(configure):
     cluster.devices[1].kill()
     done = cluster.tenure("quota", check=False)
     assert (done.returncode, "Device 1 was not read" in done.stdout) == (1, True)
-
-
-@contextlib.contextmanager
-def following(folder):
-    """Gives a dict, which has the audit's report afterwards."""
-    argv, report = [TENURE, "audit", "--follow", "--json", "--dir", folder], {}
-    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as follower:
-        try:
-            assert b"Following" in follower.stderr.readline()
-            yield report
-        finally:
-            follower.send_signal(signal.SIGINT)
-        report.update(json.loads(follower.communicate(timeout=120)[0]))
 
 
 def test_a_device_that_is_added_is_audited_or_named(start_rack, configure):

@@ -1,10 +1,13 @@
 """A pool from `tenure init` on loopback. Each machine runs from its own copy of its folder."""
 
+import contextlib
 import json
 import re
 import shutil
+import signal
+import subprocess
 
-from harness import TENURE, Daemon, command, wait_until
+from harness import TENURE, Daemon, command, native_env, wait_until
 from ports import HeldPorts
 
 COMMANDS = {"d": ("pool", "--index"), "m": ("manager", "--index"), "h": ("agent", "--head")}
@@ -124,3 +127,16 @@ def rotate_to_the_end(rack):
         return step == 0
 
     wait_until(is_done, timeout=120)
+
+
+@contextlib.contextmanager
+def following(folder):
+    """Gives a dict, which has the audit's report afterwards."""
+    argv, report = [TENURE, "audit", "--follow", "--json", "--dir", folder], {}
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as follower:
+        try:
+            assert b"Following" in follower.stderr.readline()
+            yield report
+        finally:
+            follower.send_signal(signal.SIGINT)
+        report.update(json.loads(follower.communicate(timeout=120)[0]))

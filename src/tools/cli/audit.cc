@@ -62,9 +62,8 @@ DeviceAudit audit_device(const Common& common, const AuditOptions& options, Devi
   };
   try {
     const log::Place place = options.follow ? await_log(config, device, stop) : find_log(config, device);
-    result.is_the_pools = is_the_pools(config, device, place);
     result.report = options.follow ? audit::follow_log(place, stop, progress) : audit::audit_log(place);
-    if (options.follow && !result.is_the_pools) result.is_the_pools = is_the_pools(config, device, place);
+    result.is_the_pools = is_the_pools(device, place);  // last, since the device may have moved meanwhile
   } catch (const std::runtime_error& error) {
     result.error = error.what();
   }

@@ -33,6 +33,11 @@ class ServedLog final : public log::RemoteFile {
 
   uint64_t size() override { return file_->file_bytes; }
   DeviceTime device_now() override { return fetch(0, 0).now; }
+  // About the server that it has last read.
+  Status doubt() {
+    control::ManagerPort& port = view_->pool.port(device_);
+    return loop_.run(control::read_witness(port.reader, port.layout)).status;
+  }
 
  private:
   Reply fetch(uint64_t offset, uint64_t length) {
@@ -115,12 +120,9 @@ log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration 
   return {entry.address, served};
 }
 
-bool is_the_pools(const cluster::Config& config, DeviceIndex device, const log::Place& place) {
+bool is_the_pools(DeviceIndex device, const log::Place& place) {
   if (!place.remote) return true;
-  net::Loop loop;
-  control::Operator pool(loop, config);
-  control::ManagerPort& port = pool.port(device);
-  const Status doubt = loop.run(control::read_witness(port.reader, port.layout)).status;
+  const Status doubt = dynamic_cast<ServedLog&>(*place.remote).doubt();
   if (doubt != Status::kOk) note(device, fmt::format("this may not be the pool's log: {}", explain(doubt)));
   return doubt == Status::kOk;
 }

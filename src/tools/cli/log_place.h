@@ -14,7 +14,7 @@ log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration 
 
 // False if it comes from a server that may not answer for the pool, which it then tells stderr. A log on this
 // machine is taken for the one that is meant.
-bool is_the_pools(const cluster::Config& config, DeviceIndex device, const log::Place& place);
+bool is_the_pools(DeviceIndex device, const log::Place& place);
 
 // It tells how many devices the pool has, and since when. Empty if no device gives it.
 control::Policy policy_if_known(const cluster::Config& config);

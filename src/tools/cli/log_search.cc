@@ -120,7 +120,7 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
     }
     try {
       const log::Place place = find_log(config, device);
-      searched.whole &= is_the_pools(config, device, place);
+      searched.whole &= is_the_pools(device, place);
       const log::Search::Coverage coverage = search.add(device, place, config.devices[raw(device)].removed);
       if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
       searched.whole &= coverage.caught_up;
