@@ -20,7 +20,7 @@ constexpr int kTripsOfPatience = 4;
 
 class Lines::Line : private Link::Observer {
  public:
-  Line(Lines& all, size_t device) : all_(all), device_(device) {}
+  Line(Lines& all, size_t device) : all_(all), device_(device), quiet_since_(all.loop_.now()) {}
 
   void follow(const Ticket& ticket) {
     if (ticket.removed) {
@@ -81,6 +81,8 @@ class Lines::Line : private Link::Observer {
   }
 
   bool is_silent_for(Duration time) const { return all_.looked_at_ >= quiet_since_ + time; }
+  // The worker has joined without that device, which has yet to be silent for long.
+  bool awaits_credential() const { return !credential_ && !is_silent_for(all_.patience()); }
   bool listens() const { return listening_; }
   bool is_prompt() const { return listening_ && (awaited_.empty() || !is_silent_for(all_.patience())); }
   bool has_handlers() const {
@@ -214,7 +216,12 @@ void Lines::begin(Waits waits, bool needs_latest_grant) {
   interrupted_ = false;
   turn(began_);
   if (needs_latest_grant || began_ >= granted_at_ + kGrantLasts) follow_grant();
-  for (const auto& line : lines_) line->tend(began_);
+  const auto is_awaited = [this](size_t device) { return lines_[device]->awaits_credential(); };
+  while (seat_ && !interrupted_ && std::ranges::any_of(members(in_pool_), is_awaited)) {
+    turn(loop_.now() + kGrantLasts);
+    follow_grant();
+  }
+  for (const auto& line : lines_) line->tend(looked_at_);
   wait([this] { return prompt().none(); });
 }
 
