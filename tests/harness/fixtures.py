@@ -113,17 +113,10 @@ def open_cache(configure):
 
     caches = []
     folders = set()
-    hosts = set()
 
     def open_one(cluster, head=0, timeout=PATIENT, **options):
         folders.add(cluster.runtime)
-        with contextlib.ExitStack() as stack:
-            # Before it shares, since a call misses the values and hints of a device that it lacks.
-            if len(cluster.devices) > 1 and (cluster, head) not in hosts:
-                hosts.add((cluster, head))
-                stack.enter_context(Cache(cluster.dir, head, timeout=PATIENT))
-                cluster.await_every_device(head)
-            caches.append(Cache(cluster.dir, head, timeout=timeout, **options))
+        caches.append(Cache(cluster.dir, head, timeout=timeout, **options))
         return caches[-1]
 
     yield open_one

@@ -309,32 +309,13 @@ class Cluster:
         import tenure
 
         self.workers.append(LocalWorker(tenure.connect(self.dir, head=head, **options)))
-        return self._with_every_device(self.workers[-1].worker)
+        return self.workers[-1].worker
 
     def spawn_worker(self, head=0, **options):
         """A worker in a process of its own, with the same calls, and .pid, .kill(), .pause(), .resume()."""
         self.workers.append(RemoteWorker(self.dir, head))
         self.workers[-1].connect(**options)
-        return self._with_every_device(self.workers[-1])
-
-    def await_every_device(self, head):
-        """For that host's keeper and its users, which have every device once a later worker has."""
-        import tenure
-
-        if len(self.devices) > 1 and all(daemon.awake for daemon in self.devices + self.agents):
-            with tenure.connect(self.dir, head=head) as worker:
-                self._with_every_device(worker, insists=True)
-
-    def _with_every_device(self, worker, insists=False):
-        """Joining waits only briefly for the last ones. This waits longer, unless one may be kept away."""
-        if not all(getattr(worker, "incarnations", [])) and (insists or not self._may_keep_a_device_away()):
-            watch(lambda: all(worker.incarnations) or worker.head not in self._attached(), 5)
-        return worker
-
-    def _may_keep_a_device_away(self):
-        started = [daemon for daemon in self.others if daemon.process or daemon.statuses]
-        has_proxy = any("listen" in device for device in self.config["device"])
-        return has_proxy or any("--cuts" in daemon.argv or not daemon.awake for daemon in started)
+        return self.workers[-1]
 
     def tenure(self, *arguments, **options):
         done = command(self.dir, *arguments, **options)

@@ -51,7 +51,6 @@ def start_with_a_stale_file(configure, device, devices=2):
 def spawn_member(cluster, head, timeout=PATIENT, **options):
     """A process whose `cache` is shared."""
     user = spawn_user(cluster, head)
-    cluster.await_every_device(head)
     options |= {"timeout": timeout, "shared": True}
     user.execute(f"cache = tenure.cache.Cache({str(cluster.dir)!r}, {head}, **{options!r})")
     return user
