@@ -1,4 +1,4 @@
-// The one process on a host that holds the cache's claims and gives out room for new values. It never touches
+// The one process on a host that holds the cache's claims and gives out room for new values. It never reads
 // a value's bytes, and no get or delete waits for it.
 #pragma once
 

@@ -60,6 +60,7 @@ class Sessions {
   void fit_opened_namespaces();
   // Answers the request that waits, unless it should wait longer.
   void try_to_reserve(UserSession& session);
+  void explain_refusal(const RoomRequest& wanted, bool crowded, bool is_unheard);
   // True if it got no room only because other sets have it for now.
   bool reserve(UserSession& session, const RoomRequest& wanted);
   HeirloomsRoom inherit(UserSession& session, const KeeperRequest& request, const WantedForHeirloom& wanted);
@@ -83,6 +84,7 @@ class Sessions {
   net::Spinner spinner_;
   Homes homes_;
   uint64_t turns_ = 0;
+  std::map<std::string_view, Instant> explained_until_;  // by a refusal's reason
   bool met_old_user_ = false;
   Instant last_reservation_{};
   Instant poll_until_{};
