@@ -45,7 +45,12 @@ def test_a_delete_finds_a_value_that_was_set_after_a_clear_that_reached_one_devi
         wait_until(lambda: count_letters() > letters)
     finally:
         os.kill(keeper, signal.SIGCONT)
-    assert deleter.finish() is not False
+    deleted = deleter.finish()
+    assert deleted is not False
+    assert deleted is None or (holder.get(key), deleter.execute(f"result = cache.get({key!r})")) == (
+        None,
+        None,
+    )
 
 
 def test_a_blank_device_beside_a_silent_one_clears_nothing(configure, open_cache):
