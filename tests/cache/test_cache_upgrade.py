@@ -159,3 +159,21 @@ def test_a_user_that_greets_as_before_0_4_0_is_refused(one_cluster, open_cache):
         user.send(struct.pack("<II8s24x", 2, 1, index.read(24)[16:]))
         assert user.recv(64) == b""
     wait_until(lambda: "0.3.0: upgrade it" in index_of(one_cluster).with_suffix(".log").read_text())
+
+
+def test_a_program_of_0_5_finds_a_value_of_which_its_own_host_has_lost_a_copy(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    loser, holder = (open_cache(cluster, head, shared=True) for head in range(2))
+    values = {f"page-{number}": b"value" for number in range(32)}
+    assert all(loser.set_many(values))
+    os.kill(keeper := loser.stats().keeper_pid, signal.SIGKILL)
+    wait_until(lambda: (stats := loser.stats()) and stats.keeper_pid != keeper)
+    assert loser.set("other", b"value") and all(holder.set_many(values))
+    source = f"""
+import time
+cache, end = Cache(sys.argv[1], 0, shared=True, timeout=30), time.monotonic() + 30
+while not (found := all(cache.exists_many({[*values]}))) and time.monotonic() < end:
+    time.sleep(0.05)
+print(found)"""
+    with program(source, cluster.dir, release="ab55d306") as user:
+        assert user.stdout.read() == "True\n"

@@ -195,4 +195,14 @@ std::vector<std::optional<Head>> inquire(Lines& lines, Switchboard& board, const
   return Inquiry(lines, board, hints, errand, keys).run(known_holder);
 }
 
+void doubt_other_holders(Lines& lines, const Hints& hints, std::span<const KeyHash> hashes) {
+  std::deque<Sought> keys;
+  std::map<std::pair<Head, size_t>, std::vector<Sought*>> groups;  // by holder and device
+  for (size_t at = 0; at < hashes.size(); ++at) {
+    for (const Head holder : hints.other_holders(at))
+      groups[{holder, hints.device(at)}].push_back(&keys.emplace_back(Sought{{hashes[at]}}));
+  }
+  for (const auto& [way, group] : groups) tell(lines, Errand::kCheckHints, way.first, way.second, group);
+}
+
 }  // namespace tenure::cache

@@ -184,6 +184,7 @@ void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGr
     }
     const DeviceSet lacking = unheard | batch.hints.publish(std::move(stored));
     if (lacking.any() && batch.view.index) batch.view.index->header().lacking_hints |= lacking.to_ullong();
+    doubt_other_holders(batch.lines, batch.hints, batch.hashes);
   });
 }
 
