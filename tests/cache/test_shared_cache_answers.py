@@ -8,11 +8,11 @@ from pathlib import Path
 import pytest
 
 import tenure
-from faults import dead
+from faults import dead, paused
 from harness import wait_until, watch
 from keepers import keeper_paused, stop_keeper
 from sharing import first_host_no_member, start_members, start_sharing
-from values import MIB
+from values import MIB, spawn_user
 from wiretap import LETTERS, OPS, Link, Wiretap
 
 RUNG = bytes([16])  # a reply's status, as in docs/formats/wire.md
@@ -65,12 +65,19 @@ def test_a_banned_hosts_idle_keeper_stops_trying(configure, open_cache):
     assert rejected_listens(cluster) < 2
 
 
+def has_lender(keeper):
+    names = []
+    for name in Path(f"/proc/{keeper}/task").glob("*/comm"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # that thread has ended
+            names.append(name.read_text())
+    return "lender\n" in names
+
+
 def test_a_refused_open_does_not_make_the_keeper_listen(one_cluster, open_cache):
     private = open_cache(one_cluster)
     with pytest.raises(tenure.Unavailable, match="no member"):
         open_cache(one_cluster, shared=True, capacity=2 * MIB)
-    threads = Path(f"/proc/{private.stats().keeper_pid}/task").glob("*/comm")
-    assert "lender\n" not in [name.read_text() for name in threads]
+    assert not has_lender(private.stats().keeper_pid)
 
 
 @pytest.mark.parametrize("giver", [0, 1])
@@ -116,3 +123,11 @@ def test_a_former_members_idle_keeper_stops_trying_until_it_is_a_member_again(co
         assert not watch(lambda: rejected_listens(cluster) > 1, 5)
     reader = open_cache(cluster, 1, shared=True)
     wait_until(lambda: reader.get("key") == b"value")
+
+
+def test_an_open_that_no_device_has_answered_makes_the_keeper_listen(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    keeper = spawn_user(cluster).execute("result = cache.stats().keeper_pid")
+    with paused(cluster.devices[0]):
+        open_cache(cluster, shared=True, timeout=1)
+    wait_until(lambda: has_lender(keeper))

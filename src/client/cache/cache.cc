@@ -143,6 +143,7 @@ Cache::Cache(const CacheOptions& options) {
     if (!parts_->shared) return;
     parts_->shared->open(parts_->host());
     require_sharing_keeper(parts_->host(), parts_->options);
+    parts_->host().note_sharing();  // even if no device has answered yet
   });
 }
 
@@ -173,6 +174,7 @@ void Cache::set_many(std::span<CacheSet> items, CacheGroup group) {
 void Cache::get_many(std::span<CacheGet> items) {
   for (const CacheGet& item : items) {
     check_key(item.key);
+    // Before any access is under way. Other hosts' values also reach the buffers without one.
     std::ranges::for_each(item.parts, worker::check_target);
   }
   cache::Call::run(parts_->options, [&] {

@@ -182,7 +182,7 @@ std::vector<StatedCapacity> HostAccess::stated_capacities() const {
 
 // It opens no namespace, because what the anchor has stated still stands.
 void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
-  KeeperRequest hello{.verb = Verb::kHello, .space = shares_ ? shared_id(0) : kNoNamespace};
+  KeeperRequest hello{.verb = Verb::kHello, .space = no_namespace()};
   std::vector<StatedCapacity> stated;
   {
     const MutexLock lock(mutex_);
@@ -206,15 +206,25 @@ void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
   tell_keeper();
 }
 
+void HostAccess::note_sharing() {
+  if (shares_ || shares_.exchange(true)) return;
+  const MutexLock lock(mutex_);
+  untold_ = true;
+  tell_keeper();
+}
+
 bool HostAccess::tell_keeper() {
   if (!anchor_ || !index_) return false;
   while (untold_ || !opened_.empty()) {
     const KeeperRequest hello{.verb = Verb::kHello,
                               .index = index_->header().id,
-                              .space = opened_.empty() ? kNoNamespace : opened_.begin()->id_in(*index_)};
+                              .space = opened_.empty() ? no_namespace() : opened_.begin()->id_in(*index_)};
     if (!anchor_->post(hello, bytes_of_all(stated_capacities()))) return false;
-    untold_ = false;
-    if (!opened_.empty()) unanswered_.insert(opened_.extract(opened_.begin()));
+    if (opened_.empty()) {
+      untold_ = false;
+    } else {
+      unanswered_.insert(opened_.extract(opened_.begin()));
+    }
   }
   if (anchor_->take_replies() > 0) return false;
   unanswered_.clear();

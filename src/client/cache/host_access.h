@@ -73,8 +73,8 @@ class HostAccess {
   void lose_keeper(const std::exception& why);
   const Interrupted& interrupted() const { return interrupted_; }
   Switchboard& switchboard() { return switchboard_; }
-  // Each later keeper is then told to listen, so that it can take a drained host's values.
-  void note_sharing() { shares_ = true; }
+  // This keeper and each later one are then told to listen, so that they can take a drained host's values.
+  void note_sharing();
 
  private:
   std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -88,6 +88,7 @@ class HostAccess {
   void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
   // Tells the keeper of any change of the capacities, without waiting. True once it has answered everything.
   bool tell_keeper() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  NamespaceId no_namespace() const { return shares_ ? shared_id(0) : kNoNamespace; }  // for a hello
   void await_keeper(Duration timeout);
   void report_counts();
 
