@@ -37,4 +37,4 @@ All but one of the options that were not chosen failed on paper.
 
 ## Limits
 
-A keeper of 0.5.0 ignores the new bit, and evicts as it did. An heir is given up once it has been dead for 30 s, and so is a value that fails for that long while every device answers.
+A keeper of 0.5.0 ignores the new bit, and evicts as it did. An heir is given up once it has been gone for 30 s, and a value once it has failed for 30 s while every device answers.

@@ -5,6 +5,8 @@ import re
 import subprocess
 import time
 
+import pytest
+
 from faults import paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import LARGE, READERS, freeze, index_of, keeper_paused
@@ -81,6 +83,17 @@ def test_a_cache_at_its_quota_makes_way_in_proportion(configure, open_cache):
     cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
     wait_until(lambda: held_on(cluster, 1) > 6)
     assert cache.stats().values == 62
+
+
+@pytest.mark.long
+@pytest.mark.release_only
+def test_a_cache_with_one_block_of_its_quota_left_moves_within_the_usual_wait(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2, size="2GiB")
+    with only_on_device_0(cluster):
+        fill(cache := open_cache(cluster, capacity=300 * BLOCK), 300)
+    cluster.tenure("quota", 0, "602MiB")
+    cluster.tenure("device", "drain", 0)
+    assert cache.stats().values == 300
 
 
 def test_absent_managers_cost_a_drain_under_a_quota_no_value(configure, open_cache):

@@ -9,17 +9,13 @@ import pytest
 import tenure
 from faults import dead, paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
-from keepers import index_of, keeper_paused
+from keepers import keeper_paused, log_of, restart_keeper
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
 from values import KIB, MIB, spawn_user, value_of
 from wiretap import Wiretap
 
 SIZE = 64 * KIB
 LONG_SILENCE = 40  # seconds, which is more than a drain gives to a failure
-
-
-def log_of(cluster):
-    return index_of(cluster).with_suffix(".log").read_text()
 
 
 def fill(cache, name, count, size=SIZE):
@@ -214,7 +210,8 @@ def test_an_heir_evicts_nothing_for_a_value_that_another_host_has_cleared(config
     assert not any(cluster.json("host", "drain", 0)["cache"].values()) and not missing(heir, values)
 
 
-def test_an_inherited_value_that_is_cleared_is_not_passed_on_again(configure, member):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_inherited_value_that_is_cleared_is_not_passed_on_again(configure, member, restarts):
     cluster = start_members(configure, hosts=2)
     first, second = member(cluster, 0), member(cluster, 1)
     fill(first, "cleared", 3)
@@ -222,6 +219,8 @@ def test_an_inherited_value_that_is_cleared_is_not_passed_on_again(configure, me
     cluster.tenure("quota", 0, "none")
     assert first.clear()
     values = fill(second, "live", 2)
+    if restarts:
+        restart_keeper(cluster, second)
     assert cluster.json("host", "drain", 1)["cache"]["passed_on"] == 2 and not missing(first, values)
 
 
@@ -246,18 +245,20 @@ def test_a_full_pools_drain_makes_way_beside_a_drained_device_that_is_off(config
 
 @pytest.mark.release_only
 @pytest.mark.parametrize("silent", ["the heir", "the values' device", "the room's device"])
-def test_a_hosts_drain_outlasts_a_long_silence(configure, member, silent):
+def test_a_hosts_drain_outlasts_a_long_silence(configure, member, open_cache, silent):
     cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
     cluster.tenure("device", "drain", 1)
     leaver, heir = member(cluster, 0), member(cluster, 1)
     values = fill(heir, "own", 1, BLOCK) | fill(leaver, "key", 7, BLOCK)
     cluster.tenure("device", "undrain", 1)
-    with contextlib.ExitStack() as stack:
-        with keeper_paused(leaver):
-            for what in ("device", "host"):
-                cluster.tenure(what, "drain", 0, "--wait", "0s", check=False)
-            device = cluster.devices[silent == "the room's device"]
-            stack.enter_context(keeper_paused(heir) if silent == "the heir" else dead(device))
+    private = open_cache(cluster)
+    with contextlib.ExitStack() as outage, contextlib.ExitStack() as pause:
+        pause.enter_context(keeper_paused(heir))
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: not private.set("probe", b""))
+        if silent != "the heir":
+            outage.enter_context(dead(cluster.devices[silent == "the room's device"]))
+            pause.close()
         assert not watch(lambda: leaver.stats().evictions, LONG_SILENCE)
     cluster.wait_attached()
     assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 7 and not missing(heir, values)

@@ -18,6 +18,10 @@ def index_of(cluster):
     return cluster.runtime / "host-0.cache.index"
 
 
+def log_of(cluster):
+    return index_of(cluster).with_suffix(".log").read_text()
+
+
 def first_block(cluster):
     """The pool's number for the block that the cache claimed first."""
     with index_of(cluster).open("rb") as index:

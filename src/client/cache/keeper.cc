@@ -10,6 +10,7 @@
 
 #include <csignal>
 
+#include "client/cache/epoch_record.h"
 #include "client/cache/host_socket.h"
 #include "client/cache/sessions.h"
 #include "client/cache/sharing/enrolment.h"
@@ -21,7 +22,7 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr Duration kLinger =
-    10s;  // with no user and no value, before a keeper that was started on demand ends
+    10s;  // with no user, value or sharing, before a keeper that was started on demand ends
 
 // A writer finishes without telling the keeper.
 constexpr Duration kRetryRoomAfter = 2ms;
@@ -110,6 +111,7 @@ class Keeper {
         store_(*index_, holder_, take_over(worker)),
         lender_(agent_socket, worker, *index_, store_.loans()),
         upkeep_(loop_, worker, *index_, holder_, store_, lender_) {
+    read_sharing_file();
     spdlog::info("serving head {} at {}, with {} values", worker.head(), socket_path().string(),
                  store_.values());
   }
@@ -142,7 +144,9 @@ class Keeper {
         store_.tend(sessions.gathers());
         holder_.tend();
         upkeep_.tend();
-        if (sessions.count() > 0 || store_.values() > 0) needed = loop_.now();
+        const bool is_heir = !lender_.standing().enrolled.empty();
+        if (is_heir && !has_sharing_file_) write_sharing_file({});
+        if (sessions.count() > 0 || store_.values() > 0 || is_heir) needed = loop_.now();
         stopped |=
             service_lock != nullptr && (service_waits(*service_lock) || loop_.now() > needed + kLinger);
         removed = !socket_file.stands() || !index_file_.stands();
@@ -150,9 +154,11 @@ class Keeper {
       socket_file.remove();
       sessions.close();
     }
+    const bool shares = lender_.has_started();
     lender_.stop();
     index_->header().can_share = 0;
     store_.close();
+    if (!removed && shares) write_sharing_file(record_epochs(*index_, store_));
     if (!removed && store_.values() > 0 && holder_.hand_over()) return;
     index_->retire();
     index_file_.remove();
@@ -160,6 +166,30 @@ class Keeper {
 
  private:
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
+
+  // While it is there, the host's keepers take drained hosts' values, whether or not they have users.
+  Path sharing_path() const { return keeper_file(agent_socket_, "shared"); }
+
+  void read_sharing_file() {
+    try {
+      if (!is_regular_file(sharing_path())) return;
+      is_enrolled_ = has_sharing_file_ = true;
+      restore_epochs(bytes_of_all(read_file(sharing_path())), *index_, store_);
+    } catch (const std::system_error& error) {
+      spdlog::warn("a drain may pass cleared values on: {}", error.what());
+    }
+  }
+
+  void write_sharing_file(ByteView epochs) {
+    has_sharing_file_ = true;
+    try {
+      unlink(sharing_path().c_str());  // it may be another user's
+      write_all(open_file(sharing_path(), O_WRONLY | O_CREAT | O_EXCL), text_of(epochs), sharing_path());
+      share_if_own(agent_socket_, sharing_path());
+    } catch (const std::system_error& error) {
+      spdlog::warn("the next keeper may not know that this host shares its cache: {}", error.what());
+    }
+  }
 
   std::map<BlockId, Permit> take_over(Worker& worker) {
     std::vector<EntryRef> shared;
@@ -180,6 +210,7 @@ class Keeper {
 
   const Path agent_socket_;
   bool& is_enrolled_;
+  bool has_sharing_file_ = false;
   net::Loop loop_;
   const std::unique_ptr<Index> index_;
   const WatchedFile index_file_;

@@ -46,7 +46,10 @@ std::vector<Result<Claim>> claim_on(Worker& worker, std::optional<Era> target, s
 
 }  // namespace
 
-void Relocation::add(std::span<const BlockId> ids) {
+void Relocation::add(std::span<const BlockId> ids, std::span<const uint64_t> asked) {
+  // No block is asked for twice.
+  if (copying_.valid()) asked_while_copying_.insert(asked.begin(), asked.end());
+  holder_.release_spares();
   added_at_ = Instant::clock::now();
   if (waiting_.empty() && frozen_.empty() && !copying_.valid()) {
     moved_at_ = tried_at_ = added_at_;
@@ -62,6 +65,7 @@ bool Relocation::step() {
     if (copying_.wait_for(0s) == std::future_status::timeout) return true;
     holder_.set_usual_device(std::nullopt);
     finish(copying_.get());
+    asked_while_copying_.clear();
   }
   if (waiting_.empty() && frozen_.empty()) return holder_.has_replaced();
   drop_undrained();
@@ -149,7 +153,7 @@ void Relocation::finish(Moves moves) {
   for (Move& move : std::views::reverse(moves)) {
     if (!still_holds(move)) continue;
     std::optional<Claim> claim = std::exchange(move.copy, std::nullopt);
-    if (store_.thaw(move.id) && claim) {
+    if (store_.thaw(move.id) && claim && !asked_while_copying_.contains(claim->permit(0).block)) {
       store_.note_move(move.id, holder_.replace(move.id, std::move(*claim)));
     } else {
       waiting_.push_back(std::move(move));
@@ -165,7 +169,8 @@ void Relocation::finish(Moves moves) {
 void Relocation::judge_failure(bool failed, bool met_quota) {
   const Instant now = Instant::clock::now();
   const Instant before = std::exchange(tried_at_, now);
-  try_again_at_ = now + kTryAgainAfter;
+  // Soon at first, since under a quota the room is that of the block which has just moved.
+  try_again_at_ = now + std::min((now - moved_at_) / 2, kTryAgainAfter);
   drop_undrained();
   const auto devices =
       library::GrantReader::survey(worker_, std::max(before, now - kCopyTimeout) - kLongestRefusal);
@@ -173,7 +178,8 @@ void Relocation::judge_failure(bool failed, bool met_quota) {
   if (waiting_.empty() || !devices.drains.contains(waiting_.front().from.era)) return;
   if (devices.host_is_drained.value_or(false)) return;  // so its values go to other hosts
   const bool awaits_managers = met_quota && devices.quota_left > 0;
-  if (failed || !devices.all_up || holder_.has_replaced() || (met_quota && devices.quota_is_stuck)) {
+  if (failed || !devices.all_up || devices.lacks_one || holder_.has_replaced() ||
+      (met_quota && devices.quota_is_stuck)) {
     refused_for_ = 0s;
     return;
   }
@@ -201,11 +207,7 @@ void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_sha
 
 // A request does not say why the pool is short. A device's drain has made it smaller, so it is to blame.
 void Relocation::note_shortage(std::span<const BlockId> given_up) {
-  library::GrantReader::Devices devices;
-  poll_until(kSurveyPatience, 50us, [&, since = Instant::clock::now()] {
-    devices = library::GrantReader::survey(worker_, since);
-    return devices.host_is_drained.has_value();
-  });
+  const auto devices = library::GrantReader::await_survey(worker_, kSurveyPatience);
   if (std::ranges::any_of(devices.drains | std::views::values, std::identity()))
     report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
 }

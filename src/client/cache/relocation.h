@@ -17,8 +17,8 @@ class Relocation {
   Relocation(Worker& worker, BlockHolder& holder, Store& store, const Lender& lender, DrainReporter& reporter)
       : worker_(worker), holder_(holder), store_(store), lender_(lender), reporter_(reporter) {}
 
-  // REQUIRES: the coldest come first.
-  void add(std::span<const BlockId> ids);
+  // `asked` may name more, that are claimed and not yet the store's. REQUIRES: the coldest come first.
+  void add(std::span<const BlockId> ids, std::span<const uint64_t> asked);
   // It never waits. True while there is more to do. Blocks for which there is no room are evicted.
   bool step();
   // To be called before the cache gives up these blocks for others' claims.
@@ -53,6 +53,7 @@ class Relocation {
   std::deque<Move> waiting_;  // the coldest first
   Moves frozen_;              // until their writers have finished, or been given up
   std::future<Moves> copying_;
+  std::set<PoolBlock> asked_while_copying_;
   Instant added_at_{};
   Instant moved_at_{};
   Instant tried_at_{};

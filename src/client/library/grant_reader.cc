@@ -36,6 +36,7 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     worker::Survey& survey = core.room().survey();
     devices.all_up = router.answering() == router.serving();
     devices.all_read = survey.has_read(router.serving(), since);
+    devices.lacks_one = survey.lacks_a_device();
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
     devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
     if (quota) devices.quota_left = std::max<int64_t>(quota->left, 0);
@@ -49,6 +50,15 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
         devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];
     }
     survey.refresh(router.serving(), std::max(since, router.runtime().now() - kReadingLasts));
+  });
+  return devices;
+}
+
+GrantReader::Devices GrantReader::await_survey(const Worker& worker, Duration patience) {
+  Devices devices;
+  poll_until(patience, 50us, [&, since = Instant::clock::now()] {
+    devices = survey(worker, since);
+    return devices.host_is_drained.has_value();
   });
   return devices;
 }

@@ -18,6 +18,7 @@ struct GrantReader {
   struct Devices {
     bool all_up = false;
     bool all_read = false;
+    bool lacks_one = false;               // the pool has more than this host knows of
     bool host_may_hold = false;           // all were read, and its quota is not zero
     std::optional<uint64_t> quota_left;   // in blocks, if all were read and it has a quota
     bool quota_is_stuck = false;          // no manager is there to move its parts
@@ -26,6 +27,8 @@ struct GrantReader {
   };
   // What the devices have shown to readings that were sent since then. It sends for newer ones.
   static Devices survey(const Worker& worker, std::chrono::steady_clock::time_point since);
+  // The same from new readings, once all devices that answer have given one, or after `patience`.
+  static Devices await_survey(const Worker& worker, std::chrono::nanoseconds patience);
   // The worker's claims try the device of that era first, until the next call.
   static void favour(const Worker& worker, std::optional<uint64_t> era);
   // Waits until the device of that era answers promptly. False if it does not, or is being drained.

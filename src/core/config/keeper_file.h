@@ -22,7 +22,7 @@ inline void claim_keeper_stem(const std::filesystem::path& agent_socket) {
   create_symlink(agent_socket.filename(), stem_owner_link(agent_socket), taken_or_forbidden);
 }
 
-// `suffix` is "sock", "index", "lock", "service" or "log".
+// `suffix` is "sock", "index", "lock", "service", "shared" or "log".
 inline std::filesystem::path keeper_file(std::filesystem::path agent_socket, const std::string& suffix) {
   std::error_code unclaimed;
   const std::filesystem::path owner = read_symlink(stem_owner_link(agent_socket), unclaimed);

@@ -13,8 +13,15 @@ constexpr Duration kSettleInterval = 1s;
 // Managers that are in step can each win a round's CAS on another device, and so all lose, every time. After
 // a lost round each begins the next this much later than the one before it.
 constexpr Duration kTurn = 5ms;
+constexpr Duration kHurryLasts = 200ms;
 // A round spoils any that is under way, so on a slow link the loser must leave the winner time to end.
 constexpr int kTripsOfARound = 8;
+
+bool is_on_draining_device(Head head, std::span<const control::Replica> copies) {
+  return std::ranges::any_of(copies, [head](const control::Replica& copy) {
+    return copy.ok() && copy.heads.header.is_draining() && copy.heads.of(head).owned > 0;
+  });
+}
 
 }  // namespace
 
@@ -87,6 +94,7 @@ Task<> Manager::answer_without(std::bitset<kMaxDevices> stragglers, bool& was_as
 
 Task<> Manager::keep_policy() {
   Instant next_round{};
+  Instant hurries_until{};
   Runtime::Timer round_due;
   for (bool allotted = true, was_asked = false;;) {
     if (!std::exchange(was_asked, false)) co_await policy_due_.wait(kSettleInterval);
@@ -101,9 +109,14 @@ Task<> Manager::keep_policy() {
       continue;
     }
     const control::QuotaWants wants = fair_shares_.quota_wants();
-    Task<bool> allotting = control::allot(replicas_, policy_, copies,
-                                          control::allotments_due(replicas_, policy_, copies, wants), wants);
+    const std::vector<Head> due = control::allotments_due(replicas_, policy_, copies, wants);
+    Task<bool> allotting = control::allot(replicas_, policy_, copies, due, wants);
     allotted = co_await allotting;
+    // Such a host can move only what is left of its quota in each round.
+    const auto moves = [&](Head head) { return wants.contains(head) && is_on_draining_device(head, copies); };
+    if (std::ranges::any_of(due, moves)) hurries_until = runtime_.now() + kHurryLasts;
+    if (allotted && runtime_.now() < hurries_until)
+      round_due = runtime_.at(runtime_.now() + (1 + index_) * kTurn, [this] { policy_due_.notify(); });
     if (allotted) continue;
     const Duration lag = std::ranges::max_element(replicas_.ports(), {}, &control::ManagerPort::lag)->lag;
     next_round = runtime_.now() + (1 + index_) * kTripsOfARound * lag;

@@ -74,7 +74,8 @@ class DeviceConsole {
       if (record.owned + record.offered == 0 || asked_.contains(holder)) continue;
       offers::Request request{.incarnation = record.tenancy.number(),
                               .count = static_cast<uint32_t>(blocks_),
-                              .wish = offers::Wish::kRange};
+                              .wish = offers::Wish::kRange,
+                              .of_a_drain = 1};
       const Status status =
           loop_.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
       if (status == Status::kOk) asked_.insert(holder);

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "client/cache/sharing/canvass.h"
 #include "client/cache/sharing/epochs.h"
 
 namespace tenure::cache {
@@ -13,6 +14,7 @@ constexpr Duration kTryAgainAfter = 1s;
 // Tries count only while some device answers, so an outage of the pool costs none.
 constexpr int kMostTries = 30;
 constexpr int kMostTriesUnheard = 5;
+constexpr int kMostTriesInARestart = kDefaultOfferLifetime / kTryAgainAfter + 10;
 constexpr Duration kLongestStep = 250ms;
 
 std::vector<Will::Value> list_values(const Index& index, bool shared) {
@@ -66,7 +68,6 @@ uint64_t Bequest::new_ticket() {
 }
 
 void Bequest::follow_clears() {
-  epochs_due_ = lines_.loop().now() + kTryAgainAfter;
   for (const size_t device : members(lines_.prompt())) {
     for (const NamespaceId space : news_->spaces) {
       const Range range{epoch_address(lines_.layout(device), space), sizeof(ClearEpoch)};
@@ -87,13 +88,21 @@ bool Bequest::awaits_keeper() const {
 }
 
 void Bequest::step() {
+  if (next_round_ && lines_.loop().now() >= look_again_at_) {
+    follow_clears();
+    on_the_roll_ = load_roll(lines_).others;
+    look_again_at_ = lines_.loop().now() + kTryAgainAfter;
+  }
+  advance();
+}
+
+void Bequest::advance() {
   const Instant now = lines_.loop().now();
   const Duration passed = now - std::exchange(stepped_at_, now);
   if (!next_round_ || lines_.prompt().none()) return;
   if (!will_ && drafted_.wait_for(0s) == std::future_status::timeout) return;
   if (!will_) will_ = drafted_.get();
   clock_ += std::min(passed, kLongestStep);
-  if (now >= epochs_due_) follow_clears();
   const bool deals = clock_ >= *next_round_ && !awaits_keeper();
   for (auto next = heirs_.begin(); next != heirs_.end();) {
     auto& [head, heir] = *next;
@@ -105,7 +114,7 @@ void Bequest::step() {
       ++next;
       continue;
     }
-    if (heir.listens) will_->give_up_on(head);
+    if (heir.listens || std::ranges::binary_search(on_the_roll_, head)) will_->give_up_on(head);
     next = heirs_.erase(next);
   }
   const auto has_batch = [](const Candidate& heir) { return !heir.batch.empty(); };
@@ -114,7 +123,9 @@ void Bequest::step() {
 
 // An heir with nothing to answer gets empty offers, so that it does not forget the bequest.
 bool Bequest::offer(Head head, Candidate& heir) {
-  if (heir.unheard++ >= (heir.listens ? kMostTries : kMostTriesUnheard)) return false;
+  const int usual = heir.listens ? kMostTries : kMostTriesUnheard;
+  if (heir.unheard++ >= (std::ranges::binary_search(on_the_roll_, head) ? kMostTriesInARestart : usual))
+    return false;
   if (takes_account_ && heir.ticket != 0 && heir.tries >= kMostTriesUnheard) return false;
   if (!heir.batch.empty() && heir.tries >= kMostTries) {
     will_->take_back_from(head);
@@ -185,7 +196,7 @@ void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
   // So its blocks go back, and the operator sees progress.
   for (const EntryRef taken : will_->settle(found->first, read_all<Decline>(declines)))
     index_.withdraw(taken);
-  step();
+  advance();
 }
 
 }  // namespace tenure::cache

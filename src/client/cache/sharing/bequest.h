@@ -36,6 +36,7 @@ class Bequest {
   ~Bequest() { lines_.forget(this); }
 
   const std::shared_ptr<BequestNews>& news() const { return news_; }
+  // It may turn the loop.
   void step();
   void take_receipt(const Delivery& receipt, ByteView declines);
 
@@ -56,6 +57,7 @@ class Bequest {
     bool has_answered = false;  // until then, and once it has fallen silent, its batch is empty
   };
 
+  void advance();
   uint64_t new_ticket();
   void follow_clears();
   bool awaits_keeper() const;
@@ -73,7 +75,8 @@ class Bequest {
   std::unique_ptr<Will> will_;
   std::map<Head, Candidate> heirs_;
   std::map<NamespaceId, ClearEpoch> epochs_;
-  Instant epochs_due_{};
+  std::vector<Head> on_the_roll_;
+  Instant look_again_at_{};     // at those two
   bool takes_account_ = false;  // the last round is over
   Instant stepped_at_ = began_;
   Duration clock_{};                         // it stands while no device answers, or this process is paused

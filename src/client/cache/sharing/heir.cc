@@ -17,7 +17,6 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 constexpr Duration kTimeout = 5s;
-constexpr Duration kPause = 1ms;
 constexpr Duration kPauseForHints = 50ms;
 // A holder writes every second. Shared deletes fail while any value is in hand.
 constexpr Duration kEstateLasts = 10s;
@@ -189,23 +188,21 @@ class Heir::Intake {
     const Decline::Cause not_yet = offer_.terms.elapsed() == 0s ? Decline::kFailed : Decline::kNotYet;
     if (room_is_away_) return not_yet;
     if (!is_refusal(denial)) return Decline::kFailed;
+    if (survey().lacks_one) return not_yet;
     const bool holds = denial == Denial::kRefused && offer_.terms.resort() == Resort::kHold;
     if (!holds && denial != Denial::kAtQuota) return Decline::kPoolIsFull;
     // A drained device that is away has no part of a quota, but keeps the parts from being added up.
-    if (away.any() ? !holds : !may_fit_quota(size)) return Decline::kNoRoom;
+    if (away.any() && !holds) return Decline::kNoRoom;
+    if (devices_.quota_left && *devices_.quota_left * kBlockBytes < size) return Decline::kNoRoom;
     if (holds) return Decline::kInHand;
+    // What is left of a quota may lie on another device, until a manager moves it.
     return devices_.quota_is_stuck ? not_yet : Decline::kFailed;
   }
 
-  // What is left of it may lie on another device, until a manager moves it.
-  bool may_fit_quota(uint64_t size) {
-    if (!devices_.all_read) {
-      poll_until(std::exchange(survey_patience_, 0s), kPause, [this, since = Instant::clock::now()] {
-        devices_ = library::GrantReader::survey(heir_.worker_, since);
-        return devices_.all_read;
-      });
-    }
-    return !devices_.quota_left || *devices_.quota_left * kBlockBytes >= size;
+  const library::GrantReader::Devices& survey() {
+    if (!devices_.host_is_drained)
+      devices_ = library::GrantReader::await_survey(heir_.worker_, std::exchange(survey_patience_, 0s));
+    return devices_;
   }
 
   // The holder gives its copies up at the receipt, so others must find these by then. A device that stays

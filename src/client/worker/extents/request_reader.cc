@@ -101,11 +101,16 @@ Task<bool> list_hand_overs(DeviceTenancy& tenancy, const Askable& worker, Reques
   co_return true;
 }
 
-// Whether a request for a whole device is no drain's. An undrain retracts its requests before it ends the
-// drain, so they are read in the other order.
-Task<bool> stands_without_a_drain(DeviceSession& session, Request request) {
+Task<bool> grants_claims(DeviceSession& session) {
   const Reply reply = co_await session.claims().load(HeadReading::ranges(session));
-  if (!reply.ok() || HeadReading::of(reply.payload).header.is_draining()) co_return false;
+  co_return reply.ok() && !HeadReading::of(reply.payload).header.is_draining();
+}
+
+// Whether a request for a whole device is no drain's, since a command of 0.5.0 does not say. An undrain
+// retracts its requests before it ends the drain, so they are read in the other order.
+Task<bool> stands_without_a_drain(DeviceSession& session, Request request) {
+  const bool grants = co_await grants_claims(session);
+  if (!grants) co_return false;
   const std::optional<offers::Postings> postings =
       co_await offers::read_postings(session.claims(), session.layout(), session.identity().head);
   if (!postings) co_return false;
@@ -155,6 +160,11 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& work
   for (const Request& request : requests) {
     if (request.wish == Wish::kAmount && !allowance(request, session.identity())) continue;
     if (request.wish == Wish::kDefragment && request.keep[raw(session.identity().slot)] != 0) continue;
+    bool drain = request.of_a_drain != 0;
+    if (drain) {
+      const bool has_ended = co_await grants_claims(session);  // as an undrain overtook the request
+      if (has_ended) continue;
+    }
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.
@@ -172,8 +182,7 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& work
     const Instant until = now + (request.until - session.claims().device_time());
     if (request.cleared != 0) tenancy->outbox.vacate(request.first, request.count, until);
     for (const Watcher& watcher : watchers) watcher(*tenancy, request);
-    bool drain = false;
-    if (listener && request.wish == Wish::kRange && request.count == session.layout().blocks)
+    if (!drain && listener && request.wish == Wish::kRange && request.count == session.layout().blocks)
       drain = !co_await stands_without_a_drain(session, request);
     if (!listener) {
       told_.erase(place);  // so that a listener which comes late hears it at once

@@ -1,0 +1,104 @@
+"""Drains that meet other planned work: restarts, added devices, other drains and undrains."""
+
+import contextlib
+import fcntl
+import subprocess
+import time
+
+import pytest
+
+from harness import TENURE, native_env, wait_until, watch
+from keepers import log_of, stop_keeper
+from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing
+from values import KIB, value_of
+from wiretap import OPS, Trap, Wiretap
+
+VALUE = value_of("key", 64 * KIB)
+HOUR = 3600 * 10**9
+
+
+def test_a_keeper_that_restarts_with_no_value_or_user_is_an_heir(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver = open_cache(cluster, shared=True, timeout=WAITS_FOR_HOLDERS)
+    assert leaver.set("key", VALUE)
+    stop_keeper(open_cache(cluster, 1, shared=True))()
+    assert open_cache(cluster, 1).stats()  # a private one, which starts the next keeper
+    cluster.tenure("host", "drain", 0)
+    assert leaver.get("key") == VALUE
+
+
+@pytest.mark.release_only
+def test_a_keeper_on_demand_stays_to_be_an_heir(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    assert open_cache(cluster, shared=True).set("key", VALUE)
+    open_cache(cluster, 1, shared=True).close()
+    time.sleep(12)  # for longer than an unused one stays otherwise
+    assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 1
+
+
+@pytest.mark.release_only
+def test_a_drain_waits_for_an_heir_that_is_between_two_keepers(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    assert leaver.set("key", VALUE) and heir.set("own", VALUE)
+    with (cluster.runtime / "host-1.cache.service").open() as service:
+        fcntl.flock(service, fcntl.LOCK_EX)  # as a service does that waits for its place
+        wait_until(lambda: cluster.status()["offered"] == 1)
+        assert cluster.tenure("host", "drain", 0, "--wait", "9s", check=False).returncode == 1
+    assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 1
+
+
+def test_a_block_that_is_on_its_way_to_a_device_leaves_it_with_that_ones_drain(configure, open_cache):
+    cluster = configure(hosts=1, devices=3, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        for device in (0, 2):
+            cluster.tenure("device", "drain", device)
+        cache = open_cache(cluster)
+        assert cache.set("key", VALUE)
+        cluster.tenure("device", "undrain", 0)
+        copy = tap.trap("worker", "store", least=20 * KIB)
+        cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
+        copy.wait()
+        cluster.tenure("device", "undrain", 2)
+        cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
+        watch(lambda: "moving 0 of" in log_of(cluster), 3)  # unless the copy has timed out
+        copy.let_go()
+        wait_until(lambda: all(each["free"] == each["total"] for each in cluster.status()["devices"][:2]))
+        assert cache.get("key") == VALUE
+
+
+def test_a_drains_request_that_an_undrain_overtakes_asks_for_nothing(configure, open_cache):
+    def posts_the_request(link, frame):
+        lifetime = int.from_bytes(frame[-8:], "little") - time.time_ns()
+        return frame[4] == OPS["cas"] and 9 * HOUR < lifetime < 11 * HOUR
+
+    cluster = configure(hosts=1, devices=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster).tenure("device", "drain", 1)
+        cache = open_cache(cluster)
+        assert cache.set("key", VALUE)
+        cluster.tenure("device", "undrain", 1)
+        tap.traps.append(request := Trap(posts_the_request, 0, 0))
+        argv = [TENURE, "device", "drain", "0", "--wait", "10h", "--dir", cluster.dir]
+        with subprocess.Popen(argv, env=native_env()) as drain, contextlib.ExitStack() as stack:
+            stack.callback(drain.kill)
+            request.wait()
+            cluster.tenure("device", "undrain", 0)
+            request.let_go()
+            assert drain.wait() == 1
+        assert not watch(lambda: cache.stats().evictions, 2)
+
+
+def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configure, open_cache):
+    cluster = start_members(configure, hosts=1, size="64MiB")
+    cache = open_cache(cluster)
+    assert cache.set("key", VALUE)
+    cluster.agents[0].stop()
+    cluster.tenure("device", "add", "--size", "64MiB", check=False)
+    cluster.device_daemon(1).start()
+    wait_until(lambda: cluster.status()["devices"][1]["state"] == "serving")
+    assert cluster.tenure("device", "drain", 0, "--wait", "5s", check=False).returncode == 1
+    cluster.agents[0].start()
+    cluster.tenure("device", "drain", 0)
+    wait_until(lambda: cache.get("key") == VALUE)  # once this user has heard too
