@@ -13,9 +13,13 @@ namespace tenure::python {
 // Sets Python's error. REQUIRES: a std::exception is being handled.
 void raise_in_python();
 
-// As a float it would give its count, whatever its unit.
-inline bool has_a_unit(py::handle value) {
-  return std::string_view(Py_TYPE(value.ptr())->tp_name) == "numpy.timedelta64";
+inline double to_seconds(py::handle value, const char* name) {
+  const std::string_view type = Py_TYPE(value.ptr())->tp_name;
+  const double seconds = PyFloat_AsDouble(value.ptr());
+  // A timedelta64 gives its count, whatever its unit.
+  if (PyErr_Occurred() == nullptr && type != "numpy.timedelta64") return seconds;
+  PyErr_Clear();
+  throw py::type_error(fmt::format("{} cannot be {}: it is a real number of seconds", name, type));
 }
 
 // What to pass for a parameter of that type. A wrong value is a TypeError that has `name`.
@@ -29,8 +33,8 @@ decltype(auto) from_python(py::handle value, const char* name) {
     return py::handle(value);
   } else if constexpr (std::is_base_of_v<py::object, T>) {
     if (py::isinstance<T>(value)) return py::reinterpret_borrow<T>(value);
-  } else if (std::is_same_v<T, double> && has_a_unit(value)) {
-    throw py::type_error(fmt::format("{} must be a number of seconds, not a timedelta64", name));
+  } else if constexpr (std::is_same_v<T, double>) {
+    return to_seconds(value, name);
   } else if (!value.is_none() || !requires { typename T::element_type; }) {
     constexpr bool kInPlace = std::is_same_v<Parameter, T&> || !std::is_copy_constructible_v<T>;
     try {
