@@ -11,4 +11,6 @@ Found by the independent check. Three to six hosts on links of 100 Mbit/s missed
 - Remembering the best pace for longer. The asker is charged its own size for each slow host, so it would still be refused.
 - Exempting every host that has nothing under way. In a real overload each of 64 hosts would then miss once in 6 s, which is about a tenth of the goodput.
 
-**Open.** A host that has booked nothing for 6 s has no such record, and is refused until one access gets through. A mend needs the device to know how busy it is itself. `ExpectedToFailManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused` is the expected failure.
+**A newcomer** that had booked nothing for 6 s had no such record, and was refused until one access got through. The device now lets the first access of one such host through in each 250 ms, which gives it a record.
+In a real overload that admits at most four more accesses a second, and they count in the backlog. A first try gave those turns to any host with no miss of its own, and the test's newcomer was still refused.
+`ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused` is the test. A second newcomer within the 250 ms is still refused, and so is a host whose first access was too short to show its pace.

@@ -11,6 +11,7 @@ constexpr Duration kDoublesIn = 2s;
 constexpr Duration kForgottenIn = 3 * kDoublesIn;
 constexpr Duration kSampleTime = 50ms;
 constexpr Duration kHalfLife = 1s;
+constexpr Duration kBetweenTrials = 250ms;
 // A line that has stood still this long has died, or given up.
 constexpr Duration kLapse = 250ms;
 // Of what the device moves in a timeout, one host's urgency can deny others no more than this.
@@ -127,7 +128,10 @@ Crowding Bookings::book(const Caller& caller, const Booking& booking, DeviceTime
   const double allowance = std::min(common, host.miss.allowance(now, booking.timeout));
   if (allowance < 1 && booking.kind == Booking::Kind::kAsk &&
       backlog(host, caller.slot, booking, now) > allowance * favour(host)) {
-    return Crowding::kBusy;
+    // The others may all be slow by themselves, and only an access that is let through can show that.
+    const bool is_untried = host.served == 0 && host.miss.allowance(now, booking.timeout) >= 1;
+    if (!is_untried || now < tried_at_ + kBetweenTrials) return Crowding::kBusy;
+    tried_at_ = now;
   }
   Line& line = host.lines[caller.slot];
   host.served += std::max(bytes - line.owed, 0.0);

@@ -63,6 +63,7 @@ class Bookings {
   std::map<Head, Host> hosts_ ABSL_GUARDED_BY(mutex_);
   Miss miss_ ABSL_GUARDED_BY(mutex_);        // that concerns every host
   double pace_ ABSL_GUARDED_BY(mutex_) = 0;  // the most bytes a second, which fades
+  DeviceTime tried_at_ ABSL_GUARDED_BY(mutex_){};
   DeviceTime sample_began_ ABSL_GUARDED_BY(mutex_){};
   double sample_ ABSL_GUARDED_BY(mutex_) = 0;
 };

@@ -1,7 +1,6 @@
 // Many workers' lines on a model of a device, which shares its time equally among the hosts that have work.
 #include "device/memory/bookings.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -194,13 +193,12 @@ TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoQuickOneRefused) {
   EXPECT_EQ(hosts[6].good_bytes, 80 * 32 * kMiB);
 }
 
-// A known issue.
-TEST_F(Crowd, ExpectedToFailManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused) {
+TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused) {
   add_hosts(17, 1);
   for (size_t host = 0; host < 16; ++host) hosts[host].most_per_step = kBytesPerStep / 128;
   offer(2, 7s, 16);
   ask(hosts[16], 32 * kMiB);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts[16].refused, 0), "refused");
+  EXPECT_EQ(hosts[16].refused, 0);
 }
 
 TEST_F(Crowd, WhatDeadHostsHadBookedIsSoonForgotten) {
