@@ -20,3 +20,8 @@ This does not bound a call whose fresh facts are wrong. Six refused rounds do th
 Choosing places by one rule, `find_place`, mends the case that was reported, whose holder does not listen. It does not help if the holder listens and stays, or releases other blocks but never these.
 So listeners, who alone lose by being asked, are asked last. A holder that stays costs the others one place, and is asked first from then on. A listener that leaves most of each place and keeps a little would still
 empty itself, so places that were left in vain also lengthen a pause for that size. Each manager learns for itself, so three can cost three times as much for claims that do not wait.
+
+## In the simulation
+
+`tenure-sim --only-outages` has one worker fill the pool, and then stalls or restarts a device for 5 ms to 2 s. It bounds each insert's victims, and demands an answer through 400 ms.
+A first form demanded one through any outage. Five seeds of 300 were refused after 500 ms of a restart, as documented. The rules are not judged in the storm, where debts, drains and siblings all rightly cost victims, nor by the history check.

@@ -34,6 +34,7 @@ add_heavy_test(simulation_replays 2 tenure-sim --seeds 50 --twice)
 add_heavy_test(simulation_many_devices 4 tenure-sim --many-devices --seeds 100)
 add_heavy_test(simulation_many_full_devices 2
                tenure-sim --many-devices --only-full-pool --also 100,372,587,598,618,883,885 --seeds 1)
+add_heavy_test(simulation_outages 2 tenure-sim --only-outages --seeds 300)
 add_test(NAME simulation_long COMMAND tenure-sim --seeds 200000 --counts)
 add_test(NAME simulation_many_devices_long COMMAND tenure-sim --many-devices --seeds 5000)
 set_tests_properties(simulation_long simulation_many_devices_long PROPERTIES LABELS long TIMEOUT 14400)

@@ -27,6 +27,7 @@ struct Options {
   std::vector<std::string> until;
   std::string control;
   bool only_full_pool = false;
+  bool only_outages = false;
   bool many_devices = false;
   bool twice = false;
   bool counts = false;
@@ -42,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, hash, failure, counts)
 Outcome run_here(const Options& options, uint64_t seed, bool verbose) {
   Scheduler scheduler(seed, verbose);
   offers::most_in_a_request = seed % 3 == 0 ? 4 : kMaxBatch;
-  run_scenario(scheduler, options.only_full_pool, options.many_devices);
+  run_scenario(scheduler, options.only_full_pool, options.only_outages, options.many_devices);
   return {scheduler.hash(), scheduler.failure(), {scheduler.counts().begin(), scheduler.counts().end()}};
 }
 
@@ -177,6 +178,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->needs(control);
   app.add_flag("--only-full-pool", options.only_full_pool,
                "Leave out the faults, and so reach the scenes of a full pool often");
+  app.add_flag("--only-outages", options.only_outages,
+               "Judge what short stalls and restarts of devices cost one worker");
   app.add_flag("--many-devices", options.many_devices, "Give each pool 5 to 64 devices, and not 1 to 3");
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
   app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");

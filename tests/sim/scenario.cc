@@ -6,6 +6,7 @@
 #include "core/protocol/rest.h"
 #include "faults.h"
 #include "full_pool.h"
+#include "outages.h"
 #include "refusals.h"
 
 namespace tenure::sim {
@@ -42,6 +43,13 @@ class Scenario : Stage {
                            &Scenario::share_a_full_pool, &Scenario::roll_back_a_device}) {
       if (!scheduler.failed()) (this->*act)();
     }
+  }
+
+  void run_outages() {
+    if (world.blocks < kSmallestSharedPool) return;
+    storm();
+    settle();
+    if (!scheduler.failed()) ride_out_outages(*this);
   }
 
  private:
@@ -272,7 +280,8 @@ class Scenario : Stage {
 
 }  // namespace
 
-void run_scenario(Scheduler& scheduler, bool only_full_pool, bool many_devices) {
+void run_scenario(Scheduler& scheduler, bool only_full_pool, bool only_outages, bool many_devices) {
+  if (only_outages) return Scenario(scheduler, Plot::kFullPool, many_devices).run_outages();
   Scenario(scheduler, only_full_pool ? Plot::kFullPool : draw_plot(scheduler.chance), many_devices).run();
 }
 

@@ -6,6 +6,6 @@
 namespace tenure::sim {
 
 // Afterwards the scheduler has the failure, if there was one.
-void run_scenario(Scheduler& scheduler, bool only_full_pool, bool many_devices);
+void run_scenario(Scheduler& scheduler, bool only_full_pool, bool only_outages, bool many_devices);
 
 }  // namespace tenure::sim

@@ -21,6 +21,9 @@ class User {
   void claim_surely(BlockCount blocks, bool contiguous) {
     claim({.request = {blocks, contiguous}, .surely = true});
   }
+  void insert_one(BlockCount blocks, bool surely) {
+    claim({.request = {blocks}, .surely = surely, .evicts = true});
+  }
   void await_room_surely(BlockCount blocks, Duration timeout, bool contiguous = false) {
     claim({.request = {blocks, contiguous, true}, .timeout = timeout, .surely = true});
   }
