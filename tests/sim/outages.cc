@@ -48,9 +48,10 @@ class Outages {
     const uint64_t before = user_.tally().evictions;
     user_.insert_one(blocks, surely);
     stage_.await_calls();
-    if (const uint64_t victims = user_.tally().evictions - before; victims > most_victims)
+    if (const uint64_t victims = user_.tally().evictions - before; victims > most_victims) {
       scheduler_.fail("outage: an insert of {} blocks ended {} claims, not {}", blocks, victims,
                       most_victims);
+    }
   }
 
   // A claim waits for the only device with room, and once that answers an insert uses it too.
