@@ -11,7 +11,7 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 | `last-blocks-granted`: a kept place is rounded up to 32 blocks, and a retried claim earns one | A false refusal of up to a group more | The old model was not the product's. Since `1b827f52` the log must show a place on that device, but not which | Reading |
 | `Stage.outlast`: four faults last up to four times as long | A late fence, where the product's own waits count as stalls. The run used to fail as never judged | The cause is the excuse for stalls. Shorter faults alone would judge less | Reading |
 | `Activity.NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft` looks 10 s later | Evictions with no name are counted late | The product now waits for the name | Reading |
-| `0846ed12`: `Unrefused` has no cap, where it had 1, 2 or 9, and `few_claims…` takes stalls off each wait | Any number of refusals on crowded cores, or while a daemon waits for its own disk | Otherwise it is stricter: a refusal needs a measured stall of 0.25 s | Reading |
+| `0846ed12`: `few_claims…` takes stalls off each wait | Slow moves on crowded cores, or while a daemon waits for its own disk | Otherwise it is stricter: a refusal needs a measured stall of 0.25 s, and `Unrefused` has its caps again | Reading |
 | `205e385a`: batches have their own cores, and ten test functions run in a quiet phase | Faults that need a crowded machine. Seeded stalls replace that, but CI does not run them | No limit changed | Reading |
 | `c472daf6`: a get's trips are counted only after its keeper's start, and only loads of hints in the log | Further trips in a new keeper's first get | A new keeper now writes a hint, which the old count races | Reading |
 | `40b697fd`: both holders listen in `test_workers_that_ignore_defragmentation_lose_nothing` | On processes, a loss to a holder that does not listen | The old test expected the bug. `HopelessRun` has such a holder, but counts only the listener's blocks | Reading |

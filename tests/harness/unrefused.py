@@ -59,7 +59,8 @@ class Stalls(contextlib.AbstractContextManager):
 
 
 class Unrefused:
-    def __init__(self, stalls, reserved=False):
+    def __init__(self, stalls, reserved=False, excuses=9):
+        self.excuses = excuses
         self.stalls, self.worker = stalls, stalls.cluster.connect(0)
         self.claim = self.worker.reserve().take if reserved else self.worker.claim
 
@@ -71,6 +72,8 @@ class Unrefused:
             # A device's silence may have begun before the call, while the others still had room.
             ended = time.monotonic()
             assert self.stalls.between(min(began, ended - 0.6), ended) > LEAST_STALL, refusal
+            assert self.excuses > 0, refusal
+            self.excuses -= 1
         claim = when_granted(self.claim, blocks, **options)
         time.sleep(0.8)  # for so long after a refusal, small claims wait for no move
         return claim

@@ -160,7 +160,7 @@ def test_a_claim_that_fits_the_quota_is_granted_though_it_fits_no_part(configure
     cluster = configure(devices=2, managers=2).start()
     cluster.tenure("quota", 0, "1GiB")
     with Stalls(cluster) as stalls:
-        unrefused = Unrefused(stalls)
+        unrefused = Unrefused(stalls, excuses=1)
         held = [unrefused(300), unrefused(212, contiguous=True)]
         with pytest.raises(tenure.Refused) as refusal:
             unrefused.worker.claim(blocks=1)

@@ -149,7 +149,7 @@ def test_a_short_last_segment_is_used_and_never_passed(configure):
 def test_claims_spill_over_to_the_other_devices(configure):
     cluster = configure(size="8GiB", devices=4).start()
     with Stalls(cluster) as stalls:
-        claim = Unrefused(stalls)
+        claim = Unrefused(stalls, excuses=2)
         _held = [claim(8) for _ in range(SEGMENT)]
     assert claim_until_refused(claim.worker, 8) == ([], "full")
 

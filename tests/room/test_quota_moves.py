@@ -162,7 +162,7 @@ def test_workers_of_one_host_are_not_refused_its_quota_on_many_devices(configure
             held.append(claim(blocks))
 
     with Stalls(cluster) as stalls, ThreadPoolExecutor() as threads:
-        list(threads.map(keep_to_a_third, [Unrefused(stalls) for _ in range(3)]))
+        list(threads.map(keep_to_a_third, [Unrefused(stalls, excuses=3) for _ in range(3)]))
 
 
 @pytest.mark.release_only
