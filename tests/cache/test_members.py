@@ -55,3 +55,13 @@ def test_a_replaced_member_stays_one(rack):
     rack.wait_live(1)
     with shared_cache(rack, "h9", 1) as replaced:
         assert replaced.get("page") == b"for members"
+
+
+def test_a_replacement_after_an_unfinished_removal_asks_for_the_devices_files(rack):
+    folder = {
+        path: path.read_bytes() for path in (rack.admin / "cluster.toml", rack.admin / "keys/head-1.key")
+    }
+    rack.tenure("host", "remove", "h1")
+    for path, contents in folder.items():  # as if it had failed after the revocation
+        path.write_bytes(contents)
+    assert "the devices' machines" in rack.tenure("host", "replace", "h1").stdout
