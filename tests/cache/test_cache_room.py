@@ -1,6 +1,8 @@
-"""The keeper wipes the room of deleted values, and says why a set got none."""
+"""The keeper wipes deleted values, has no more room made than it needs, and says why a set got none."""
 
-from harness import BLOCK, wait_until
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BLOCK, wait_until, watch
 from keepers import first_block
 
 
@@ -15,3 +17,22 @@ def test_the_keepers_log_says_once_why_a_set_was_refused(one_cluster, open_cache
     cache = open_cache(one_cluster, capacity=BLOCK)
     assert not any(cache.set("large", bytes(2 * BLOCK)) for _ in range(2))
     assert (one_cluster.runtime / "host-0.cache.log").read_text().count("its namespace's capacity") == 1
+
+
+def test_a_large_set_has_little_more_than_its_own_room_made(configure, open_cache):
+    cluster = configure(hosts=2, size="1GiB").start()
+    cache, rival = open_cache(cluster), cluster.connect(1, cache=True)
+    claims = [rival.claim(1, wait=True, timeout=30) for _ in range(512)]
+    requests = rival.release_requests()
+
+    def given_up():
+        if request := requests.get(timeout=0.01):
+            for _ in range(request.amount):
+                claims.pop().release()
+        return 512 - len(claims)
+
+    with ThreadPoolExecutor(1) as pool:
+        stored = pool.submit(wait_until, lambda: cache.set("large", bytes(96 * BLOCK)))
+        while not stored.done():
+            given_up()
+    assert stored.result() and not watch(lambda: given_up() > 96 + 24, 1), given_up()

@@ -183,3 +183,32 @@ def test_values_whose_hints_lie_on_a_dead_device_are_found(configure, open_membe
     set_all(holder)
     with dead(cluster.devices[1]):
         assert hits(asker) == len(KEYS)
+
+
+def test_a_host_that_has_not_heard_of_a_new_device_finds_the_values_on_the_others(configure, open_member):
+    cluster = start_members(configure, hosts=2)
+    holder, asker = (open_member(cluster, head) for head in range(2))
+    assert holder.set("earlier", b"value") and asker.exists("earlier")  # its block has room for the rest
+    with paused(cluster.agents[1]):
+        cluster.tenure("device", "add", "--size", "1GiB", check=False)
+        cluster.device_daemon(1).start()
+        wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
+        wait_until(lambda: any(line.get("area") == "cache-hints" for line in cluster.log("--device", 1)))
+        assert all(holder.set(key, b"value") for key in KEYS)
+        wait_until(lambda: hits(asker) == len(KEYS))
+
+
+def test_running_programs_forget_a_device_whose_addition_is_undone(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    holder, file = open_cache(cluster, shared=True, timeout=5), cluster.dir / "cluster.toml"
+    before = file.read_text()
+    wait_until(lambda: holder.delete("absent") is False)
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    wait_until(lambda: holder.delete("absent") is None)
+    file.write_text(before)
+    for agent in cluster.agents:
+        agent.restart()
+    wait_until(lambda: holder.delete("absent") is False and holder.clear())
+    wait_until(lambda: all(holder.set_many(dict.fromkeys(KEYS, b"value"))))
+    asker = open_cache(cluster, 1, WAITS_FOR_HOLDERS, shared=True)
+    assert hits(asker) == len(KEYS)

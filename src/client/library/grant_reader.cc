@@ -24,6 +24,7 @@ bool GrantReader::update(const Worker& worker, Grant& grant) {
       if (router.tenancy(device))
         copy.devices[device].credential = router.tenancy(device)->session.claims().credential();
     }
+    copy.devices.resize(router.listed_devices());
     return copy;
   });
   return std::exchange(grant, latest) != latest;
@@ -80,6 +81,10 @@ bool GrantReader::await_device(const Worker& worker, uint64_t era, Duration pati
 
 void GrantReader::set_modest(const Worker& worker, bool modest) {
   worker.engine_->with_core([modest](worker::WorkerCore& core) { core.room().demand().set_modest(modest); });
+}
+
+void GrantReader::set_need(const Worker& worker, std::optional<BlockCount> blocks) {
+  worker.engine_->with_core([blocks](worker::WorkerCore& core) { core.room().demand().set_need(blocks); });
 }
 
 void GrantReader::report_drains(const Worker& worker, const DrainReport& report) {

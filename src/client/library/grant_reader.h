@@ -35,6 +35,7 @@ struct GrantReader {
   static bool await_device(const Worker& worker, uint64_t era, std::chrono::nanoseconds patience);
   // Meanwhile nobody is asked to make room for the worker's claims.
   static void set_modest(const Worker& worker, bool modest);
+  static void set_need(const Worker& worker, std::optional<BlockCount> blocks);  // see Demand
   // To every device that takes it. It does not wait.
   static void report_drains(const Worker& worker, const DrainReport& report);
   // The worker's accepts pass over the offers of other eras, until the next call.

@@ -260,10 +260,11 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
                         host.name);
   }
   if (host.name != old.name) next += tell_managers(config);
-  if (host.holder != old.holder && host.share_cache && !cluster::machine_folder(config, "").empty())
+  if (host.holder != old.holder && host.share_cache && !cluster::machine_folder(config, "").empty()) {
     next +=
         " An unfinished removal has ended its share in the cache: copy cluster.toml to the devices' "
         "machines.";
+  }
   report(common, describe(config, host),
          fmt::format("Revoked the old key of head {}{}. {} has a new one. {}", raw(host.head),
                      drained ? ", and ended its drain" : "", host.name, next));

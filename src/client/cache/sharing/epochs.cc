@@ -5,6 +5,7 @@
 namespace tenure::cache {
 namespace {
 
+constexpr Duration kCountLasts = 100ms;
 constexpr int kAttempts = 64;  // each lost race is another's progress
 
 }  // namespace
@@ -14,29 +15,24 @@ Epochs::Epochs(Lines& lines, NamespaceId space, std::optional<size_t> other) : l
   DeviceSet asked = ~lines.compared(space);
   if (prompt.any()) asked.set(*members(prompt).begin());
   if (other) asked.set(*other);
-  ask(asked & prompt);
+  ask(asked & prompt, other && lines.began() >= lines.count().asked_at + kCountLasts);
 }
 
 Address Epochs::address_on(size_t device) const { return epoch_address(lines_.layout(device), space_); }
 
-void Epochs::ask(DeviceSet devices) {
-  for (const size_t device : members(devices)) {
-    const Range range{address_on(device), sizeof(ClearEpoch)};
-    lines_.send(device, Op::kLoad, bytes_of(range), this, [this, device](const ReplyView& reply) {
-      if (reply.payload.size() == sizeof(ClearEpoch)) seen_[device] = read_as<ClearEpoch>(reply.payload);
-      latest_ = std::max(latest_, reply.now);
-    });
-  }
-}
-
-// The host's cluster.toml may lack the newest.
-void Epochs::count_devices() {
+void Epochs::ask(DeviceSet devices, bool counts_devices) {
   constexpr uint64_t kOffset = offsetof(ControlHeader, managers) + ControlHeader::kSplit * sizeof(Setting);
-  for (const size_t device : members(lines_.prompt())) {
-    const Range range{lines_.layout(device).header.start + kOffset, sizeof(Setting)};
-    lines_.send(device, Op::kLoad, bytes_of(range), this, [this](const ReplyView& reply) {
-      for (const Setting count : read_all<Setting>(reply.payload))
-        most_devices_ = std::max<size_t>(most_devices_, count.value());
+  if (counts_devices) lines_.count() = {lines_.began()};
+  for (const size_t device : members(devices)) {
+    const std::array both{Range{address_on(device), sizeof(ClearEpoch)},
+                          Range{lines_.layout(device).header.start + kOffset, sizeof(Setting)}};
+    const ByteView ranges = counts_devices ? bytes_of_all(both) : bytes_of(both[0]);
+    lines_.send(device, Op::kLoad, ranges, this, [this, device](const ReplyView& reply) {
+      latest_ = std::max(latest_, reply.now);
+      if (reply.payload.size() < sizeof(ClearEpoch)) return;
+      seen_[device] = read_as<ClearEpoch>(reply.payload);
+      for (const Setting count : read_all<Setting>(reply.payload.subspan(sizeof(ClearEpoch))))
+        lines_.count().devices = std::max<size_t>(lines_.count().devices, count.value());
     });
   }
 }
@@ -103,10 +99,9 @@ std::optional<ClearEpoch> Epochs::raise() {
   const auto all_answer = [this] {
     lines_.forget(this);
     seen_.clear();
-    count_devices();
-    ask(lines_.prompt());
+    ask(lines_.prompt(), true);
     lines_.wait([] { return true; });
-    return most_devices_ <= lines_.devices() && !seen_.empty() && seen_.size() == lines_.in_pool().count();
+    return !lines_.lacks_devices() && !seen_.empty() && seen_.size() == lines_.in_pool().count();
   };
   lines_.wait([] { return true; });  // for those that are still being dialled
   const bool heard_all = all_answer();

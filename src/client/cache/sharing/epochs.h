@@ -35,8 +35,7 @@ class Epochs {
  private:
   std::optional<ClearEpoch> agree(ClearEpoch known);
   Address address_on(size_t device) const;
-  void ask(DeviceSet devices);
-  void count_devices();
+  void ask(DeviceSet devices, bool counts_devices = false);
   void offer(size_t device, ClearEpoch epoch);
   void spread(ClearEpoch epoch, bool needed);
   ClearEpoch highest() const;
@@ -45,7 +44,6 @@ class Epochs {
   Lines& lines_;
   const NamespaceId space_;
   std::map<size_t, ClearEpoch> seen_;  // by device
-  size_t most_devices_ = 0;            // that any says the pool has had
   DeviceTime latest_{};
 };
 

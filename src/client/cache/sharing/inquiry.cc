@@ -93,7 +93,7 @@ class Inquiry {
 
   void ask_around(std::span<Lead> leads) {
     if (leads.empty()) return;
-    const bool may_be_moving = !board_.hint_moves().were_over(lines_);
+    const bool may_be_moving = !board_.hint_moves().were_over(lines_) || lines_.lacks_devices();
     if (may_be_moving) board_.hint_moves().look(lines_);
     std::vector<Lead*> doubtful;
     std::vector<KeyHash> hashes;

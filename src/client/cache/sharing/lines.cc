@@ -208,6 +208,10 @@ void Lines::follow_grant() {
     lines_[device]->follow(grant_.devices[device]);
     in_pool_[device] = !grant_.devices[device].removed;
   }
+  for (size_t undone = devices(); undone < lines_.size(); ++undone) {
+    lines_[undone]->follow({.removed = true});
+    in_pool_.reset(undone);
+  }
 }
 
 void Lines::begin(Waits waits, bool needs_latest_grant) {

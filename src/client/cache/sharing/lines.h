@@ -58,7 +58,7 @@ class Lines {
   void set_reader(Reader* reader) { reader_ = reader; }
 
   Head head() const { return grant_.head; }
-  size_t devices() const { return lines_.size(); }  // with those that have been removed
+  size_t devices() const { return grant_.devices.size(); }  // with those that have been removed
   DeviceSet in_pool() const { return in_pool_; }
   DeviceSet prompt() const;                    // where it listens, and no reply is overdue
   bool has_lost_any(DeviceSet devices) const;  // of its connections to them
@@ -74,6 +74,13 @@ class Lines {
 
   // The devices whose epochs for that namespace have been compared since the last connection opened.
   DeviceSet& compared(NamespaceId space);
+  // How many devices the managers have counted. The host's cluster.toml may lack the newest.
+  struct Count {
+    Instant asked_at{};
+    size_t devices = 0;
+  };
+  Count& count() { return count_; }
+  bool lacks_devices() const { return count_.devices > devices(); }
 
   // The handler runs in a later turn, unless the connection breaks or its `owner` is forgotten first.
   void send(size_t device, Op op, ByteView payload, const void* owner = nullptr, Handler handler = nullptr);
@@ -106,6 +113,7 @@ class Lines {
   Instant granted_at_{};
   std::vector<std::unique_ptr<Line>> lines_;  // by device
   std::map<NamespaceId, DeviceSet> compared_;
+  Count count_;
   Reader* reader_ = nullptr;
   Waits waits_;
   Instant began_{};
