@@ -63,7 +63,7 @@ class Sessions {
   void explain_refusal(const RoomRequest& wanted, bool crowded, bool is_unheard);
   // True if it got no room only because other sets have it for now.
   bool reserve(UserSession& session, const RoomRequest& wanted);
-  HeirloomsRoom inherit(UserSession& session, const KeeperRequest& request, const WantedForHeirloom& wanted);
+  Placement inherit(UserSession& session, const KeeperRequest& request, const WantedForHeirloom& wanted);
   bool lender_answers_for(const UserSession& session) const;
   // How many bytes it may reserve, and still leave the room for which earlier sets wait.
   uint64_t allowance(const UserSession& session, NamespaceId space) const;

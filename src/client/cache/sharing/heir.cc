@@ -165,7 +165,7 @@ class Heir::Intake {
                                 .epoch = latest_epoch(value.space)};
     const WantedForHeirloom wanted{
         {value.hash, value.size}, offer_.terms.resort() == Resort::kEvict ? last_use(place) : Instant::min()};
-    const auto room = keeper.ask<HeirloomsRoom>(request, bytes_of(wanted), kTimeout, interrupted_)[0];
+    const auto room = keeper.ask<Placement>(request, bytes_of(wanted), kTimeout, interrupted_)[0];
     const std::optional<Location> location = room.reserved ? index_.locate(room.reserved) : std::nullopt;
     if (!room.reserved) causes_[place] = cause_of(room.denial, room_of(value.space, value.size));
     if (!location) return true;

@@ -19,8 +19,8 @@ struct TestHeir : TestCache {
 
   std::optional<Denial> take(const Will::Value& value, bool may_evict) {
     Home home;
-    const HeirloomsRoom room = store->reserve_heirloom({value.hash, value.space}, value.size,
-                                                       may_evict ? value.used : Instant::min(), home);
+    const Placement room = store->reserve_heirloom({value.hash, value.space}, value.size,
+                                                   may_evict ? value.used : Instant::min(), home);
     if (!room.reserved) return room.denial;
     index->finish(room.reserved, value.used);
     store->settle(room.reserved);
