@@ -33,6 +33,7 @@ All but one of the options that were not chosen failed on paper.
 
 - The seeded test found that a decline does not hold for good: a later eviction can free more than it needs. Declines are now forgotten after each round in which an heir evicted.
 - In a full pool, the first order of blocks [freed none](bugs/full-pool-drain-loses-hot-values.md) unless values were used in the order in which they lay.
+- After an outage, values that a decline covered still counted as unreadable. They stayed in the blocks that were to make way, so none came free. The seeded test found that. The first guess blamed the clock of failures.
 - The heir's get counts as a use on the holder. So ages are noted once, with the list.
 
 ## Limits

@@ -8,3 +8,4 @@
 - **Cost.** Those values miss until the drain ends, and are lost if it is called off. If other hosts take the freed blocks, or 64 MiB in hand free none, the coldest blocks are still dropped.
 - **What failed.** At first a host that may not grow took values in hand, and never stored them. The ledger test showed that at once.
 - **Test.** `Will.LosesNothingInAFullPoolWhateverTheOrderOfUse` and `test_a_host_that_has_filled_the_pool_makes_way_for_its_values`.
+- **Open.** `test_gets_hit_throughout_a_drain_in_a_pool_with_no_free_block` is expected to fail. A get reads a device, and a copy needs a free block, so only a hand-over of the blocks themselves could mend that.

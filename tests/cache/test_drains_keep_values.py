@@ -291,3 +291,20 @@ def test_a_hosts_drain_ends_once_a_dead_device_is_removed(configure, member):
     cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
     cluster.tenure("device", "remove", 1, "--force")
     assert cluster.json("host", "drain", 0)["drained"] and heir.stats().values == 0
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="values in an heir's hand are on no device", raises=pytest.fail.Exception)
+def test_gets_hit_throughout_a_drain_in_a_pool_with_no_free_block(configure, member):
+    cluster = configure(hosts=2, size="8MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, _ = member(cluster, 0), member(cluster, 1)
+        values = fill(leaver, "key", 4, BLOCK)
+        store = tap.trap("worker", "store", head=1, least=20 * KIB)
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        store.wait()
+        on_devices = leaver.stats().values
+        store.let_go()
+        if on_devices < len(values):
+            pytest.fail("a value had left its holder before any heir had stored one")

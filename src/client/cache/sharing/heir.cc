@@ -79,7 +79,7 @@ class Heir::Intake {
       if (!lacking.empty()) fetch(lacking);
     } catch (const std::exception& error) {
       // With no receipt, the holder would wait for this host for ever.
-      spdlog::warn("cannot store head {}'s values: {}", raw(offer_.letter.from.head), error.what());
+      spdlog::warn("cannot store head {}'s values: {}", raw(offer_.holder()), error.what());
     }
     publish();
     std::vector<Decline> declined;
@@ -118,7 +118,7 @@ class Heir::Intake {
     }
     Hints hints(lines_, hashes);
     lines_.wait();
-    inquire(lines_, heir_.board_, hints, Errand::kGet, sought, offer_.letter.from.head);
+    inquire(lines_, heir_.board_, hints, Errand::kGet, sought, offer_.holder());
     KeeperLink keeper(heir_.agent_socket_);
     for (size_t at = 0; const size_t place : places) {
       const Sought& got = sought[at];
@@ -244,7 +244,7 @@ class Heir::Intake {
 // values would seem newer than they are, and evict those of an earlier offer.
 Heir::Estate& Heir::estate_for(const Offer& offer) {
   const uint32_t bequest = bequest_of(offer.letter.ticket);
-  const auto [found, is_new] = estates_.try_emplace(offer.letter.from.head);
+  const auto [found, is_new] = estates_.try_emplace(offer.holder());
   Estate& estate = found->second;
   if (is_new || estate.bequest != bequest)
     estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
@@ -273,8 +273,9 @@ void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
     return;
   }
   const std::lock_guard lock(mutex_);
-  std::erase_if(offers_, [&](const Offer& offer) { return offer.letter.from.head == letter.from.head; });
-  offers_.push_back({device, letter, std::move(values), terms});
+  // It keeps the place of the one that it repeats.
+  const auto earlier = std::ranges::find(offers_, letter.from.head, &Offer::holder);
+  (earlier != offers_.end() ? *earlier : offers_.emplace_back()) = {device, letter, std::move(values), terms};
   index_.header().inherits = 1;
   offered_.notify_one();
 }
@@ -295,7 +296,7 @@ void Heir::answer(const Offer& offer, const Interrupted& interrupted) {
       send_receipt(*lines, offer.device, offer.letter, bytes_of_all(Intake(*this, *lines, offer).run()));
     }
   } catch (const std::exception& error) {
-    spdlog::warn("cannot take over head {}'s values: {}", raw(offer.letter.from.head), error.what());
+    spdlog::warn("cannot take over head {}'s values: {}", raw(offer.holder()), error.what());
   }
 }
 
@@ -311,9 +312,12 @@ void Heir::run(const std::stop_token& stop) {
     // This process's own pauses do not count.
     const Instant now = Instant::clock::now();
     const Duration passed = std::min(now - std::exchange(looked_at, now), kPatience);
-    for (auto& [holder, estate] : estates_) estate.silent_for += passed;
-    std::erase_if(estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
     std::unique_lock lock(mutex_);
+    for (auto& [holder, estate] : estates_) {
+      estate.silent_for =
+          std::ranges::count(offers_, holder, &Offer::holder) > 0 ? 0s : estate.silent_for + passed;
+    }
+    std::erase_if(estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
     if (!(estates_.empty() ? offered_.wait(lock, stop, has_work)
                            : offered_.wait_for(lock, stop, kPatience, has_work)))
       continue;

@@ -24,6 +24,8 @@ class Heir {
 
  private:
   struct Offer {
+    Head holder() const { return letter.from.head; }
+
     size_t device = 0;
     Delivery letter;
     std::vector<Heirloom> values;

@@ -84,6 +84,7 @@ std::vector<EntryRef> Will::settle(Head head, std::span<const Decline> declines)
       round_.took = true;
     } else if (decline->cause == Decline::kInHand && !item.in_hand_of) {
       taken.push_back(value.ref);
+      if (item.has_failed) failing_since_.reset();
       item.in_hand_of = head;
       item.is_in_the_way = false;
     } else if (decline->cause == Decline::kFailed) {
@@ -120,6 +121,9 @@ void Will::note_evicted(uint32_t count) {
 }
 
 Will::Verdict Will::end_round(Duration now, bool more_heirs) {
+  for (Item& item : items_) {
+    if (item.is_unreadable && item.fate == Fate::kWaits && can_be_offered(item)) round_.learned = true;
+  }
   std::erase_if(items_, [](const Item& item) { return item.fate == Fate::kSettled; });
   for (auto& [head, taker] : takers_) {
     taker.next = 0;
@@ -127,7 +131,9 @@ Will::Verdict Will::end_round(Duration now, bool more_heirs) {
   }
   const Round round = std::exchange(round_, {});
   if (round.took) took_at_ = now;
-  failing_since_ = round.failed ? std::optional(failing_since_.value_or(now)) : std::nullopt;
+  // A wait for room must not use up the patience for the failures that come after it.
+  failing_since_ =
+      round.failed && !round.awaits_room ? std::optional(failing_since_.value_or(now)) : std::nullopt;
   if (round.found_pool_full && resort_ == Resort::kNone) order_by_blocks();
   if (items_.empty()) return {};
   const auto is_in_hand = [](const Item& item) { return item.in_hand_of || item.is_unreadable; };
@@ -215,13 +221,11 @@ void Will::make_way() {
 }
 
 void Will::give_up(bool only_in_the_way, Verdict& verdict) {
-  std::erase_if(items_, [&](Item& item) {
+  std::erase_if(items_, [&](const Item& item) {
     if (only_in_the_way && !item.is_in_the_way) return false;
     const Condition condition = item.in_hand_of ? Condition::kReadable : examine_(item.value);
     if (condition == Condition::kAway) return false;
     if (condition == Condition::kGone && !item.is_unreadable) return true;
-    const bool is_back = condition == Condition::kReadable && std::exchange(item.is_unreadable, false);
-    if (is_back) return false;
     const bool has_failed = item.is_unreadable || (item.has_failed && failing_since_) || has_lost_an_heir_;
     ++(has_failed ? tally_.out_of_reach : tally_.without_room);
     item.in_hand_of ? verdict.dropped_from_hands.push_back(item.value.space)

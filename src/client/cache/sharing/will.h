@@ -92,7 +92,7 @@ class Will {
   };
   struct Round {
     bool took = false;
-    bool learned = false;  // of a refusal that lasts
+    bool learned = false;  // of a refusal that lasts, or that a value can be offered again
     bool failed = false;
     bool found_pool_full = false;
     bool awaits_room = false;

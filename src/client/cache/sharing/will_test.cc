@@ -49,7 +49,7 @@ class Drain {
 
   // Returns the time that it took.
   Duration run(Will& will) {
-    for (Duration now{};;) {
+    for (now = 0s;;) {
       std::vector<size_t> busy;
       for (size_t at = 0; at < heirs.size(); ++at) {
         if (heirs[at].batch.empty()) heirs[at].batch = will.deal(static_cast<Head>(at));
@@ -68,6 +68,9 @@ class Drain {
   }
 
   std::mt19937_64 random;
+  Duration now{};
+  Duration outage{};  // of a device, from the start
+  bool heirs_fall_silent = false;
   std::deque<TestHeir> heirs;
   std::set<EntryRef> passed_on;
   std::function<void(EntryRef)> on_leaving = [](EntryRef /*value*/) {};
@@ -75,13 +78,19 @@ class Drain {
  private:
   void step(Will& will, size_t at) {
     TestHeir& heir = heirs[at];
+    if (heirs_fall_silent && heir.done == 0 && random() % 8 == 0) {
+      heir.batch.clear();
+      return will.take_back_from(static_cast<Head>(at));
+    }
     const auto place = static_cast<uint16_t>(heir.done++);
     if (random() % 16 == 0) {
       heir.declines.push_back({place, Decline::kFailed});
     } else if (const std::optional<Denial> denial =
                    heir.take(heir.batch[place], will.resort() == Resort::kEvict)) {
       const bool holds = will.resort() == Resort::kHold && heir.bytes_in_hand < kOfferBytes;
-      const Decline::Cause if_full = holds ? Decline::kInHand : Decline::kPoolIsFull;
+      const Decline::Cause if_full = now < outage ? Decline::kNotYet
+                                     : holds      ? Decline::kInHand
+                                                  : Decline::kPoolIsFull;
       heir.declines.push_back({place, denial == Denial::kRefused ? if_full : Decline::kNoRoom});
       if (heir.declines.back().cause == Decline::kInHand) heir.bytes_in_hand += heir.batch[place].size;
     }
@@ -166,13 +175,14 @@ struct Survival {
   uint64_t kept = 0;
 };
 
-Survival drain_full_pool(uint64_t size) {
-  constexpr BlockCount kBlocks = 512;
+// With `faults`, the heir falls silent now and then, and a third of the blocks are away for a while.
+Survival drain_full_pool(uint64_t size, BlockCount blocks = 512, bool faults = false) {
   Drain drain(size);
+  drain.heirs_fall_silent = faults;
   TestHeir& heir = drain.heirs.emplace_back();
-  heir.supply.share = kBlocks + 1;
+  heir.supply.share = blocks + 1;
   heir.supply.most_granted = 1;
-  std::vector<Will::Value> values(kBlocks * kBlockBytes / size);
+  std::vector<Will::Value> values(blocks * kBlockBytes / size);
   std::map<BlockId, int> pieces;
   for (uint64_t place = 0; Will::Value & value : values) {
     value = drain.new_value(1);
@@ -188,7 +198,11 @@ Survival drain_full_pool(uint64_t size) {
     for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces)
       heir.supply.most_granted += --pieces[piece.block()] == 0 ? 1 : 0;
   };
-  Will will(values, is_readable);
+  drain.outage = faults ? static_cast<int>(drain.random() % 100) * 1s : 0s;
+  Will will(values, [&](const Will::Value& value) {
+    const bool is_away = drain.now < drain.outage && raw(value.pieces[0].block()) < blocks / 3;
+    return is_away ? Will::Condition::kAway : Will::Condition::kReadable;
+  });
   drain.run(will);
   return {values.size(), will.tally().passed_on, heir.store->values()};
 }
@@ -196,6 +210,16 @@ Survival drain_full_pool(uint64_t size) {
 TEST(Will, LosesNothingInAFullPoolWhateverTheOrderOfUse) {
   for (const uint64_t size : {240'000, 658'432, 3'271'557}) {
     const Survival values = drain_full_pool(size);
+    EXPECT_EQ(values.kept, values.before) << size;
+    EXPECT_EQ(values.kept, values.passed_on) << size;
+  }
+}
+
+TEST(Will, LosesNothingInAFullPoolThoughItsHeirAndADeviceFallSilent) {
+  std::vector<uint64_t> sizes = {150'000, 250'003};
+  for (uint64_t units = 1; units <= 40; ++units) sizes.push_back(units * kUnit);
+  for (const uint64_t size : sizes) {
+    const Survival values = drain_full_pool(size, 96, true);
     EXPECT_EQ(values.kept, values.before) << size;
     EXPECT_EQ(values.kept, values.passed_on) << size;
   }
