@@ -14,3 +14,14 @@
 - **Tests.** `tests/policy/test_two_servers.py`. `no_manager_can_find` is expected to fail.
 - **Narrowed since,** by [a quorum of managers](../quorum.md). The policy names each device's server, and a spare serves only after `tenure device move` has stopped the old one. Ranks are gone. The fault remains after `--force`, for which `forced_out` is expected to fail, and for two servers at one address. `Quorum.ExpectedToFail*` show that, and a device that was removed by force.
 - **Looked at again for 0.5.0's forced move.** The two runs above still look alike to the old server, so nothing was built. A lease that only *new* claims need would still make claims need a manager. A lease from the other devices fails a pool of one, and lets a dead device stop a live one. Refusing `--force` until every host has left the old server needs a dead host's word. Giving the spare fresh block numbers does end the double holding, and is what `device add` with `device remove --force` already does.
+- **The proof covered less than was claimed.** It needs the old server and its hosts to be cut off from everybody who knows of the move. It also dismissed a host's word, but a host need only carry another's. Three cases lay outside it, and are fixed:
+
+  | Case | Fix |
+  |---|---|
+  | A host of the old server reaches another device | Devices seal each move with the root key, and agents carry that (`MoveCourier`, `MoveNewsDesk`). The old server checks the seal, stops, and fences its hosts |
+  | A host that was given the new address can still reach the old | Its agent takes the news there too |
+  | A device that was removed by force comes back within the managers' reach | They had stopped dialling it. They now go on until it has the policy |
+
+- **Not chosen for those.** An agent that just leaves the old server would let it serve the other hosts. Agents that tell managers of former addresses would let a host choose what managers dial. Devices that ask each other would need routes that no pool has had to provide.
+- **Their cost.** One small request from each agent to each device every 5 s, and at most four a second at a device. The old server serves on for up to that interval. One of 0.5.0 does not understand the news.
+- **What is left** is just what the proof covers: an old server that nobody reaches who has heard of the move or removal (`nobody_who_reaches_it`, `StaysOutOfReach`). Two servers at one address are the same two runs, with the managers taking the second for the first after a reboot.

@@ -275,14 +275,26 @@ def test_an_old_server_that_no_manager_can_find_stops_serving(move):
     assert move.is_fenced()
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="to the old server, managers that have left it seem dead", raises=AssertionError)
-def test_an_old_server_that_was_forced_out_and_that_no_manager_can_find_stops_serving(move):
-    move = move()
+def force_and_forget(move, *told):
     with dead(move.rack.daemons["m0"]):
-        move.tell("admin", "m0", "h1")
+        move.tell("admin", "m0", *told)
         next((move.rack.top / "m0").rglob("servers.json")).unlink()
     move.order("--force")
+
+
+@pytest.mark.parametrize(("devices", "told"), [(1, ["h1"]), (2, [])])
+def test_an_old_server_that_was_forced_out_and_that_no_manager_can_find_stops_serving(move, devices, told):
+    move = move(devices)
+    force_and_forget(move, *told)
+    wait_until(move.is_fenced, timeout=60)
+    move.rack.tenure("audit", "--device", 0, at="d0")
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="to the old server, managers that have left it seem dead", raises=AssertionError)
+def test_an_old_server_stops_serving_though_nobody_who_reaches_it_has_heard_of_the_move(move):
+    move = move()
+    force_and_forget(move)
     assert watch(move.is_fenced, 5), "block numbers can have two holders"
 
 

@@ -136,6 +136,7 @@ struct ManagersBoard {
 static_assert(offsetof(ControlHeader, managers) + sizeof(ManagersBoard) == DeviceFile::kOffset);
 
 static_assert(offsetof(PoolPolicy, split) == ControlHeader::kSplit * sizeof(uint64_t));
+static_assert(offsetof(ManagersBoard, founded) == ControlHeader::kFounded * sizeof(uint64_t));
 
 // All of the policy but the heads', the managers and the servers.
 Policy pool_policy(const ControlHeader& header, const LaterDevices& later_devices);

@@ -235,7 +235,9 @@ class Settlement {
   Task<> read(size_t device, bool& answered, Signal& ended) {
     ManagerPort& port = ports_[device];
     const Instant began = port.reader.runtime().now();
+    port.unread_since = port.unread_since.value_or(began);
     Replica copy = co_await read_replica(port.reader, port.layout, &port.mirror);
+    port.unread_since.reset();
     if (party_ == kOperator && copy.ok()) port.lag = port.reader.runtime().now() - began;  // it has no polls
     known_[device] = copy.heads.id == copies_[device].heads.id;
     answered |= copy.ok();
@@ -548,7 +550,8 @@ std::bitset<kMaxDevices> Replicas::stragglers() const {
   std::bitset<kMaxDevices> slow;
   for (const unsigned device : cluster::in_pool(sites_)) {
     const ManagerPort& port = ports_[device];
-    slow[device] = port.lag > 0s ? port.lag > least + kStragglerLimit : port.late_at.has_value();
+    const Duration unread = runtime_.now() - port.unread_since.value_or(runtime_.now());
+    slow[device] = port.late_at || port.lag > least + kStragglerLimit || unread > 2 * (least + kStragglerLimit);
   }
   return slow;
 }

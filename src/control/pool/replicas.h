@@ -55,6 +55,7 @@ class ManagerPort {
   // The reader's device_time() at the start of a reading in which it lagged behind the others. A later one
   // shows that it is only slow.
   std::optional<DeviceTime> late_at;
+  std::optional<Instant> unread_since;  // when the oldest reading began that has not ended
   // How long the device steadily takes to answer, if that is known. A pinned channel allows for it.
   Duration lag{};
 
@@ -86,7 +87,7 @@ class Replicas {
   Task<std::vector<Replica>> settle(Policy& policy, Veto veto = {});
   // The same, as if those devices were away.
   Task<std::vector<Replica>> settle_without(std::bitset<kMaxDevices> left_out, Policy& policy);
-  // Those that steadily keep the others waiting.
+  // Those that keep the others waiting.
   std::bitset<kMaxDevices> stragglers() const;
 
  private:

@@ -17,12 +17,16 @@ ServiceLinks::ServiceLinks(Runtime& runtime, const Credential& credential, std::
   extend(sites);
 }
 
+Credential ServiceLinks::credential(DeviceIndex device) const {
+  Credential credential = credential_;
+  credential.identity.device_index = device;
+  return credential;
+}
+
 void ServiceLinks::extend(std::span<const Site> sites) {
   constexpr Duration kPatience = 2s;
   while (channels_.size() < sites.size()) {
-    Credential credential = credential_;
-    credential.identity.device_index = DeviceIndex{} + channels_.size();
-    channels_.emplace_back(runtime_, sites[channels_.size()].tcp(), credential, kPatience);
+    channels_.emplace_back(runtime_, sites[channels_.size()].tcp(), credential(DeviceIndex{} + channels_.size()), kPatience);
   }
   for (size_t device = 0; device < sites.size(); ++device) {
     channels_[device].follow(sites[device].tcp());

@@ -23,6 +23,8 @@ class ServiceLinks {
 
   Future<Reply> call(DeviceIndex device, const ServiceRequest& request, ByteView more = {});
 
+  const Endpoint& endpoint(DeviceIndex device) const { return channels_.at(raw(device)).endpoint(); }
+  Credential credential(DeviceIndex device) const;
   size_t size() const { return channels_.size(); }
   Runtime& runtime() const { return runtime_; }
 

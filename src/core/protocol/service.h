@@ -1,11 +1,12 @@
 // A device's service: what an operator needs from its machine that is not in its memory.
 //
-// Requests travel on a connection of Purpose::kService. They touch no block and no record, are not
+// Requests travel on a connection of Purpose::kService. But for kMoves, they touch no block and no record, are not
 // logged, and no promise depends on them. The service forgets its notices and questions when it restarts.
 #pragma once
 
 #include <array>
 
+#include "core/protocol/records.h"
 #include "core/protocol/wire.h"
 
 namespace tenure {
@@ -23,6 +24,7 @@ enum class ServiceCall : uint8_t {
   kAsk,
   kQuestions,  // an agent: nothing -> the ids of the questions that await its answer
   kAnswer,     // an agent: `id`, `offset`, the answer's `length`, then its next bytes -> nothing
+  kMoves,  // an agent: the MoveNews of this device, if it has any -> that of each device that was moved
 };
 
 struct ServiceRequest {
@@ -43,6 +45,17 @@ constexpr uint64_t question_id(AgentTopic topic, uint64_t random) {
 constexpr AgentTopic topic_of(uint64_t id) {
   return id >> 32 == kTotalsPrefix ? AgentTopic::kTotals : AgentTopic::kHoldings;
 }
+
+// A device's `server` setting, sealed with the root key, so that a host can carry it but not make it up.
+struct MoveNews {
+  using Seal = std::array<unsigned char, 16>;
+
+  uint64_t device = 0;
+  uint64_t founded = 0;
+  Setting server;
+  Seal seal{};
+  bool operator==(const MoveNews&) const = default;
+};
 
 struct LogPiece {
   uint64_t file = 0;  // differs once the log has been replaced

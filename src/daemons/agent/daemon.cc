@@ -87,6 +87,7 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
       notices_(
           services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); },
           config.hosts.size()),
+      courier_(services_, config.hosts.size()),
       tending_(tend().in_background()),
       watching_cache_(watch_cache().in_background()),
       ringing_(pass_on_rings().in_background()) {

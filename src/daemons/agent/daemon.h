@@ -11,6 +11,7 @@
 #include "daemons/agent/answerer.h"
 #include "daemons/agent/cache_watch.h"
 #include "daemons/agent/keeper_starter.h"
+#include "daemons/agent/move_courier.h"
 #include "daemons/agent/pacemaker.h"
 #include "daemons/agent/run_folder.h"
 
@@ -100,6 +101,7 @@ class Daemon : private AgentEnvironment {
   Activity activity_{agent_.state()};
   Answerer answerer_;
   control::NoticeSender notices_;
+  MoveCourier courier_;
   bool restore_failed_ = false;
   Pacemaker pacemaker_;
   Task<> tending_;

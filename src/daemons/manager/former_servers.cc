@@ -13,6 +13,14 @@ constexpr int kFileVersion = 2;  // version 1 also had a rank for each
 constexpr Duration kLook = 500ms;
 constexpr size_t kMostFormer = 4;  // of each device
 
+Task<control::Replica> bring_to(KnownServer server, const control::ManagerPort& port, const control::Policy& policy, KnownServers& known) {
+  control::ManagerPort other = port.at({.endpoint = {server.address}, .blocks = server.blocks});
+  const control::Replica copy = co_await control::bring_policy(other, policy);
+  const Status status = copy.heads.status;
+  if (status == Status::kBadKey || status == Status::kMisplaced) std::erase(known, server);  // another's now
+  co_return copy;
+}
+
 }  // namespace
 
 std::string format_servers(const KnownServers& servers, const std::string& cluster) {
@@ -39,6 +47,20 @@ KnownServers parse_servers(std::string_view text, const std::string& cluster) {
       throw std::runtime_error("no device has such memory");
   }
   return servers;
+}
+
+Task<> dismiss(const control::ManagerPort& port, bool has_heard, const control::Policy& policy, KnownServers& known) {
+  const DeviceIndex device = port.reader.identity().device_index;
+  if (has_heard) std::erase(known, KnownServer{device, port.site.endpoint.address, port.site.blocks});
+  while (std::ranges::count(known, device, &KnownServer::device) > 0) {
+    co_await sleep(port.reader.runtime(), kLook);
+    const KnownServers servers = known;
+    for (const KnownServer& server : servers) {
+      if (server.device != device || !policy.removes(raw(device))) continue;
+      const control::Replica copy = co_await bring_to(server, port, policy, known);
+      if (copy.ok()) std::erase(known, server);
+    }
+  }
 }
 
 FormerServers::FormerServers(control::ManagerPort& port, const control::Heads& present,
@@ -109,11 +131,7 @@ Task<> FormerServers::watch() {
     if (present_.ok()) note_present();
     std::vector<Sighting> seen;
     for (const KnownServer& server : former()) {
-      control::ManagerPort other = port_.at({.endpoint = {server.address}, .blocks = server.blocks});
-      const control::Replica copy = co_await control::bring_policy(other, policy_);
-      const Status status = copy.heads.status;
-      if (status == Status::kBadKey || status == Status::kMisplaced)
-        std::erase(known_, server);  // another's now
+      const control::Replica copy = co_await bring_to(server, port_, policy_, known_);
       seen.push_back({server.address, copy.heads.id, copy.serves()});
     }
     if (std::exchange(seen_, seen) != seen) policy_due_.notify();

@@ -39,6 +39,18 @@ TEST_F(LaggingDevice, KeepsNoUnbanFromTheOthersAndGetsNoManagerBlamed) {
   }
 }
 
+TEST_F(LaggingDevice, KeepsNoOtherWaitingAfterItsRestart) {
+  for (const Duration lag : {1400ms, 5000ms, 60000ms}) {
+    pool.lag[1] = lag;
+    pool.pass(5s);
+    pool.down[0] = true;
+    pool.pass(3s);
+    pool.down[0] = false;
+    wipe(0);
+    EXPECT_EQ(attach_after(2s), Status::kOk) << lag / 1ms;
+  }
+}
+
 TEST_F(LaggingDevice, ThatWaitsIsNamedByAQuotaInTime) {
   pool.rigs[1].options.file.managers = 7;
   restart(pool.rigs[1]);

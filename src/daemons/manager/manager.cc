@@ -53,7 +53,10 @@ void Manager::extend(std::span<const control::Site> devices) {
                                                        policy_, policy_due_, hearings_));
   }
   for (size_t device = 0; device < devices.size(); ++device) {
-    if (devices[device].removed) devices_[device].reset();
+    if (!devices[device].removed || !devices_[device]) continue;
+    const bool has_heard = devices_[device]->latest_poll().pool_policy().removes(device);
+    devices_[device].reset();
+    dismissals_[device] = dismiss(replicas_.ports()[device], has_heard, policy_, environment_.servers).in_background();
   }
 }
 
@@ -82,8 +85,13 @@ void Manager::answer(const std::vector<control::Replica>& copies, bool was_ready
 }
 
 // A round with a slow device takes seconds, and changes on the others must not wait for it.
-Task<> Manager::answer_without(std::bitset<kMaxDevices> stragglers, bool& was_asked) {
-  while (stragglers.any()) {
+Task<> Manager::answer_without_stragglers(bool& was_asked) {
+  for (;;) {
+    const std::bitset<kMaxDevices> stragglers = replicas_.stragglers();
+    if (stragglers.none()) {
+      co_await sleep(runtime_, kPollInterval);
+      continue;
+    }
     const bool was_ready = answerer_.is_ready();
     const std::vector<control::Replica> copies = co_await replicas_.settle_without(stragglers, policy_);
     answer(copies, was_ready);
@@ -99,7 +107,7 @@ Task<> Manager::keep_policy() {
   for (bool allotted = true, was_asked = false;;) {
     if (!std::exchange(was_asked, false)) co_await policy_due_.wait(kSettleInterval);
     if (!allotted) co_await sleep(runtime_, index_ * kTurn);
-    const Task<> meanwhile = answer_without(replicas_.stragglers(), was_asked);
+    const Task<> meanwhile = answer_without_stragglers(was_asked);
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
     answer(copies, answerer_.is_ready());
     const bool has_caught_up = co_await answerer_.catch_up(copies);

@@ -58,7 +58,7 @@ class Manager {
 
  private:
   Task<> keep_policy();
-  Task<> answer_without(std::bitset<kMaxDevices> stragglers, bool& was_asked);
+  Task<> answer_without_stragglers(bool& was_asked);
   void answer(const std::vector<control::Replica>& copies, bool was_ready);
   Task<> save_policy();
 
@@ -73,6 +73,7 @@ class Manager {
   Signal save_due_;
   const std::shared_ptr<Hearings> hearings_ = std::make_shared<Hearings>();
   std::vector<std::unique_ptr<DeviceManager>> devices_;  // null for one that has been removed
+  std::map<size_t, Task<>> dismissals_;  // of those
   FairShares fair_shares_;
   Task<> save_task_;
   Task<> policy_task_;

@@ -299,8 +299,24 @@ TEST_F(Quorum, ExpectedToFailOnlyOneOfTwoServersAtOneAddressGrantsABlock) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(rig.claim(on_first, 0), Status::kOk), "");
 }
 
-// A known issue. To that device, managers that have left it seem dead.
-TEST_F(Quorum, ExpectedToFailADeviceThatWasRemovedWhileOutOfReachAdmitsNoBannedHost) {
+TEST_F(Quorum, ADeviceThatWasRemovedWhileOutOfReachGetsThePolicyOnceItIsBack) {
+  add_server();
+  begin(1);
+  pool.down[0] = true;
+  ASSERT_TRUE(run(&control::Operator::set_duty, kFirst, control::Duty::kRemoved).saved);
+  pool.sites[0].removed = true;
+  managers[0]->extend(pool.sites);
+  ASSERT_TRUE(ban().complete());
+  ASSERT_EQ(pool.rigs[1].try_attach(raw(kHead)), Status::kBanned);
+  start(0);
+  pool.pass(1min);
+  pool.down[0] = false;
+  EXPECT_EQ(attach_after(3s), Status::kBanned);
+  EXPECT_EQ(disks[0].servers.size(), 1);
+}
+
+// A known issue. To that device, managers that cannot reach it seem dead.
+TEST_F(Quorum, ExpectedToFailADeviceThatWasRemovedAndStaysOutOfReachAdmitsNoBannedHost) {
   add_server();
   begin(1);
   pool.down[0] = true;

@@ -57,10 +57,12 @@ Pool::Pool(const PoolOptions& options)
       ring_path_(options.server.ring_socket),
       memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
+      moves_(device_, options.server.index, options.server.root_key, options.server.next_root_key),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
                 [this] { return problem(); }, settle_roots(options.server),
                 [this] { return server_.lacking(Feature::kManyDevices); },
-                [this] { return device_.traffic(); }, [this](Head head) { return device_.is_banned(head); }},
+                [this] { return device_.traffic(); }, [this](Head head) { return device_.is_banned(head); },
+[this](ByteView news, DeviceTime now) { return moves_.exchange(service_lane_, news, now); }},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }) {
   options.before_serving(*this);
@@ -81,6 +83,7 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
   // An agent's key may have been revoked since it connected.
   const Status standing =
       caller.role == Role::kWorker ? Status::kDenied : device_.admit(lane, caller, now).status;
+  service_lane_ = lane;
   service_.execute(caller, standing, op, payload, reply, now);
   return now;
 }

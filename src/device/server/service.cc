@@ -24,6 +24,7 @@ bool is_allowed(const Identity& caller, const ServiceRequest& request) {
       return manager || (agent && caller.head == request.head);
     case ServiceCall::kQuestions:
     case ServiceCall::kAnswer:
+    case ServiceCall::kMoves:
       return agent;
   }
   return false;
@@ -31,7 +32,7 @@ bool is_allowed(const Identity& caller, const ServiceRequest& request) {
 
 bool is_well_formed(const ServiceRequest& request, ByteView rest) {
   const bool readable = request.length <= kServicePieceBytes && request.offset <= INT64_MAX / 2;
-  return request.call >= ServiceCall::kReport && request.call <= ServiceCall::kAnswer &&
+  return request.call >= ServiceCall::kReport && request.call <= ServiceCall::kMoves &&
          raw(request.head) < kMaxHeads && request.zero == decltype(request.zero){} &&
          (request.call != ServiceCall::kReadLog || readable) &&
          rest.size() <= (request.call == ServiceCall::kAnswer ? kServicePieceBytes : kMaxNoticeBytes);
@@ -85,6 +86,8 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
     case ServiceCall::kAnswer:
       if (request.id != 0 && options_.is_banned(caller.head)) return Status::kBanned;
       return questions_.answer(caller.head, request, rest);
+    case ServiceCall::kMoves:
+      for (const MoveNews& news : options_.exchange_moves(rest, now)) append(out, bytes_of(news));
   }
   return Status::kOk;
 }
