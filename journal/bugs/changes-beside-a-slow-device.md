@@ -8,3 +8,10 @@
 - **From 0.8 s** an unban still acted nowhere, since a manager answered no device until it had settled with all. While one steadily lags, a manager now settles with the others beside each round, and answers them. It passes for ready there only if it was so when that settlement began. A command also gives its writes the patience that its last reading took. A settlement for each device was not needed.
 - **Cost.** Managers read the other devices twice as often while one lags. The unban takes 0.3 to 0.4 s.
 - **Tests.** `LaggingDevice.*` and `test_a_change_that_is_past_its_timeout_outlasts_a_managers_short_stall`.
+
+A model that tested the core then found two more.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A healthy device waited 6 to 20 s after its restart | A settlement that had left it out was still waiting for the stalled one | A device whose reading is overdue counts as lagging too, from any moment of a round | `LaggingDevice.KeepsNoOtherWaitingAfterItsRestart` |
+| Beside a device 0.25 s away, a quota's parts never moved | Every round of fair shares gave up on that device, before it noted the wants | The patience grows by the device's steady lag | `FairShares.AQuotaMovesBesideASlowDevice` |

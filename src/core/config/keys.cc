@@ -117,7 +117,7 @@ void write_head_key(const Path& keys, const Key& root, Head head, uint32_t gener
   write_key(head_key_file(keys, head), {generation, head_key(root, head, generation)});
 }
 
-Key write_new_keys(const Config& config) {
+void write_new_cluster(const Config& config, const std::function<void(const Key&)>& finish) {
   if (exists(config.dir / kConfigFile)) {
     throw std::invalid_argument(
         fmt::format("{} has a cluster already: use an empty folder", config.dir.string()));
@@ -128,10 +128,16 @@ Key write_new_keys(const Config& config) {
                     config.keys.string(), kConfigFile));
   }
   const Key root = random_key();
-  write_root_key(config.keys, root);
-  write_managers_key(config.keys, root);
-  for (const HostConfig& host : config.hosts) write_head_key(config.keys, root, host.head, 0);
-  return root;
+  try {
+    write_root_key(config.keys, root);
+    write_managers_key(config.keys, root);
+    for (const HostConfig& host : config.hosts) write_head_key(config.keys, root, host.head, 0);
+    finish(root);
+  } catch (const std::exception&) {
+    if (std::error_code harmless; !exists(config.dir / kConfigFile))
+      remove(config.keys / kRootFile, harmless);
+    throw;
+  }
 }
 
 }  // namespace tenure::cluster

@@ -2,6 +2,8 @@
 // has the pool's name for a generation, once it has been rotated.
 #pragma once
 
+#include <functional>
+
 #include "core/config/config.h"
 
 namespace tenure::cluster {
@@ -19,8 +21,9 @@ void write_root_key(const Path& keys, const Key& root);
 void write_managers_key(const Path& keys, const Key& root, uint32_t pool_name = 0);
 void write_head_key(const Path& keys, const Key& root, Head head, uint32_t generation);
 
-// Every key of a new cluster; returns the root key. Throws if the folder has, or had, a cluster already.
-Key write_new_keys(const Config& config);
+// Writes every key of a new cluster, and calls `finish` with the root key to write the rest. Throws if the
+// folder has, or had, a cluster already. After a failure it may be called again.
+void write_new_cluster(const Config& config, const std::function<void(const Key&)>& finish);
 
 // Tells keys apart, and gives nothing of them away.
 uint64_t fingerprint(const Key& key);

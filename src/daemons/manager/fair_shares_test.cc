@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "control/pool/operator.h"
 #include "daemons/manager/testing_hosts.h"
 
 namespace tenure::manager {
@@ -79,6 +80,19 @@ TEST(FairShares, ACacheIsAskedForItsDeviceThoughItsHostIsFirmOnTheOther) {
   ASSERT_TRUE(plain.claim({2048}) && cache.claim({2048}));
   cache.listen();
   EXPECT_TRUE(newcomer.claim({.blocks = 1100, .wait = true}, 3s));
+}
+
+TEST(FairShares, AQuotaMovesBesideASlowDevice) {
+  for (const Duration lag : {250ms, 400ms}) {
+    ManagedPool pool(2, 128);
+    TestHost limited(pool, 0);
+    const TestHost other(pool, 1);
+    control::Operator op(pool, pool.sites, {});
+    ASSERT_TRUE(pool.run(op.set_quota(Head{0}, 100)).complete());
+    pool.lag[1] = lag;
+    pool.pass(5s);
+    EXPECT_TRUE(limited.claim({.blocks = 80, .wait = true}, 30s)) << lag / 1ms;
+  }
 }
 
 TEST(FairShares, AShortRunIsGrantedBeforeAllOfItsPlaceIsFree) {

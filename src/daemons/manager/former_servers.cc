@@ -13,7 +13,8 @@ constexpr int kFileVersion = 2;  // version 1 also had a rank for each
 constexpr Duration kLook = 500ms;
 constexpr size_t kMostFormer = 4;  // of each device
 
-Task<control::Replica> bring_to(KnownServer server, const control::ManagerPort& port, const control::Policy& policy, KnownServers& known) {
+Task<control::Replica> bring_to(KnownServer server, const control::ManagerPort& port,
+                                const control::Policy& policy, KnownServers& known) {
   control::ManagerPort other = port.at({.endpoint = {server.address}, .blocks = server.blocks});
   const control::Replica copy = co_await control::bring_policy(other, policy);
   const Status status = copy.heads.status;
@@ -49,7 +50,8 @@ KnownServers parse_servers(std::string_view text, const std::string& cluster) {
   return servers;
 }
 
-Task<> dismiss(const control::ManagerPort& port, bool has_heard, const control::Policy& policy, KnownServers& known) {
+Task<> dismiss(const control::ManagerPort& port, bool has_heard, const control::Policy& policy,
+               KnownServers& known) {
   const DeviceIndex device = port.reader.identity().device_index;
   if (has_heard) std::erase(known, KnownServer{device, port.site.endpoint.address, port.site.blocks});
   while (std::ranges::count(known, device, &KnownServer::device) > 0) {

@@ -20,8 +20,10 @@ using KnownServers = std::vector<KnownServer>;  // oldest first
 std::string format_servers(const KnownServers& servers, const std::string& cluster);
 KnownServers parse_servers(std::string_view text, const std::string& cluster);
 
-// Brings a removed device's servers the policy, until each has heard of the removal. `has_heard`: the one at the port has.
-Task<> dismiss(const control::ManagerPort& port, bool has_heard, const control::Policy& policy, KnownServers& known);
+// Brings a removed device's servers the policy, until each has heard of the removal. `has_heard`: the one at
+// the port has.
+Task<> dismiss(const control::ManagerPort& port, bool has_heard, const control::Policy& policy,
+               KnownServers& known);
 
 class FormerServers {
  public:

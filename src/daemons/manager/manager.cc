@@ -56,7 +56,8 @@ void Manager::extend(std::span<const control::Site> devices) {
     if (!devices[device].removed || !devices_[device]) continue;
     const bool has_heard = devices_[device]->latest_poll().pool_policy().removes(device);
     devices_[device].reset();
-    dismissals_[device] = dismiss(replicas_.ports()[device], has_heard, policy_, environment_.servers).in_background();
+    dismissals_[device] =
+        dismiss(replicas_.ports()[device], has_heard, policy_, environment_.servers).in_background();
   }
 }
 

@@ -73,7 +73,7 @@ class Manager {
   Signal save_due_;
   const std::shared_ptr<Hearings> hearings_ = std::make_shared<Hearings>();
   std::vector<std::unique_ptr<DeviceManager>> devices_;  // null for one that has been removed
-  std::map<size_t, Task<>> dismissals_;  // of those
+  std::map<size_t, Task<>> dismissals_;                  // of those
   FairShares fair_shares_;
   Task<> save_task_;
   Task<> policy_task_;
