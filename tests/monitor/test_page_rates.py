@@ -3,10 +3,11 @@
 import pytest
 from test_page import browser, shows, text  # noqa: F401
 from test_page_staleness import REDRAW, view  # noqa: F401
-from test_traffic import count
+from test_traffic import expect
 
 import tenure
-from monitoring import address, get, wait_ready
+from harness import wait_until
+from monitoring import address, wait_ready
 from sharing import start_members
 
 # Each step is a time, and the meters that answer then.
@@ -57,34 +58,61 @@ def test_a_long_notice_fits_a_phone(view):  # noqa: F811
     assert page.execute_script(look) <= screen["width"]
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="a worker's counts leave with it, unless it was asked", raises=AssertionError)
-def test_a_short_lived_workers_lookups_are_counted(one_cluster, open_cache):
-    agent = wait_ready(address(one_cluster, "host"))
-    with open_cache(one_cluster) as cache:
-        cache.get("absent")
-    assert count(agent, "cache_lookups") == 1
+def test_eight_workers_are_readable(view):  # noqa: F811
+    cluster, page = view()
+    for index in range(8):
+        cluster.connect(0, name=f"engine-{index}")
+    shows(page, "#hosts [data-head='0']", "engine-7")
+    look = """const box = byId('hosts').closest('.scroll');
+    return [document.querySelector('#hosts td.rest').clientWidth, box.scrollWidth, box.clientWidth]"""
+    for width in 1280, 390:
+        screen = {"width": width, "height": 1500, "deviceScaleFactor": 1, "mobile": False}
+        page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        workers, table, room = page.execute_script(look)
+        assert 0.9 * room <= workers <= table <= room
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="the agent counts by name alone", raises=AssertionError)
-def test_a_private_and_a_shared_namespace_of_one_name_are_counted_apart(configure, open_cache):
-    cluster = start_members(configure, hosts=1)
-    for shared in False, True:
-        open_cache(cluster, namespace="chat", shared=shared).get("absent")
-    lines = get(wait_ready(address(cluster, "host")), "/metrics")[1].splitlines()
-    assert sum("chat" in line and 'result="miss"' in line for line in lines) == 2
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="only the manager's memory has them", raises=AssertionError)
-def test_a_removed_devices_rejections_outlast_the_manager(configure, browser):  # noqa: F811
-    cluster = configure(devices=2).start()
+def open_page(cluster, driver):
     cluster.tenure("silence", "10m")
+    driver.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
+
+
+def test_a_short_lived_workers_lookups_are_counted(browser, configure, open_cache):  # noqa: F811
+    cluster = configure(hosts=1).start()
+    agent = wait_ready(address(cluster, "host"))
+    for _ in range(3):
+        with open_cache(cluster, namespace="brief") as cache:
+            cache.get("absent")
+    expect(agent, 3, "cache_lookups")
+    open_page(cluster, browser)
+    shows(browser, "#cache", "brief")
+
+
+def test_a_private_and_a_shared_namespace_of_one_name_are_counted_apart(browser, configure, open_cache):  # noqa: F811
+    cluster = start_members(configure, hosts=1)
+    agent = wait_ready(address(cluster, "host"))
+    for shared in False, True, True:
+        open_cache(cluster, namespace="chat", shared=shared).get("absent")
+    expect(agent, 1, "cache_lookups", cache_namespace="chat", scope="private")
+    expect(agent, 2, "cache_lookups", cache_namespace="chat", scope="shared")
+    open_page(cluster, browser)
+    names = "return [...document.querySelectorAll('#cache .name')].map((cell) => cell.textContent)"
+    wait_until(lambda: browser.execute_script(names) == ["chat", "chat (shared)"])
+
+
+def test_a_removed_devices_rejections_outlast_the_manager(browser, configure):  # noqa: F811
+    cluster = configure(devices=2).start()
+    manager = cluster.managers[0]
+    open_page(cluster, browser)
     with pytest.raises(tenure.NotOwner):
-        cluster.connect(0).load(1500 * tenure.BLOCK_SIZE, 1)
+        cluster.connect(0).load(1500 * tenure.BLOCK_SIZE, 1, timeout=30)
+    wait_until(lambda: browser.execute_script("return data?.last_rejections[1]"))
     cluster.tenure("device", "remove", 1)
-    cluster.managers[0].restart()
-    browser.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
-    shows(browser, "#daemons", "removed")
-    assert "Rejected accesses0" not in text(browser, "#totals")
+    wait_until((manager.disk / "removed.json").exists)
+    for shown in "1", "≥ 0":
+        manager.stop()
+        if shown != "1":
+            (manager.disk / "removed.json").unlink()
+        manager.start()
+        open_page(cluster, browser)
+        shows(browser, "#totals", f"Rejected accesses{shown}Read")

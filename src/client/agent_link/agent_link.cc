@@ -163,6 +163,10 @@ void AgentLink::report_lost(const Identity& tenancy) {
   if (parts_->socket) post(parts_->socket, "lost", encode_tenancy(tenancy));
 }
 
+void AgentLink::leave_counts() {
+  if (parts_->socket) post(parts_->socket, "counts", {{"answer", parts_->events.asked("metrics")}});
+}
+
 // A forked child shares the parent's epoll set, so it must not take the sockets out of it.
 AgentLink::~AgentLink() {
   if (parts_->process.is_this()) return;

@@ -27,6 +27,8 @@ class AgentLink {
 
   // Asks the agent to free that tenancy's blocks and begin another. It is dropped if the agent is away.
   void report_lost(const Identity& tenancy);
+  // Answers "metrics" unasked, so that the host's totals have all that this worker has done.
+  void leave_counts();
 
  private:
   struct Parts;

@@ -8,15 +8,20 @@ namespace {
 constexpr size_t kMostLabelBytes = 200;
 
 std::string name_for(CacheEvent event, const auto& id, std::string_view label) {
-  return fmt::format("{}{}:{}:{}", kCacheCountPrefix, kCacheEvents[raw(event)], id,
-                     label.substr(0, kMostLabelBytes));
+  return fmt::format("{}{}:{}:{}", kCacheCountPrefix, kCacheEvents[raw(event)], id, label);
+}
+
+std::string label_of(const SpaceName& name) {
+  const std::string_view text = name.text.empty() ? kDefaultNamespace : name.text;
+  return fmt::format("{}{}", text.substr(0, kMostLabelBytes), name.shared ? kSharedSuffix : "");
 }
 
 }  // namespace
 
 UserCounts::Space& UserCounts::space_of(const CacheOptions& options) {
-  const bool has_place = spaces_.size() < kMostCountedNamespaces || spaces_.contains(options.name_space);
-  return has_place ? spaces_[options.name_space] : spaces_[std::string(kOtherNamespaces)];
+  const SpaceName name(options);
+  const bool has_place = spaces_.size() < kMostCountedNamespaces || spaces_.contains(name);
+  return has_place ? spaces_[name] : spaces_[SpaceName({.name_space = std::string(kOtherNamespaces)})];
 }
 
 void UserCounts::name(const CacheOptions& options) {
@@ -35,11 +40,9 @@ void UserCounts::report(Worker& worker, const Index* index) {
   {
     const MutexLock lock(mutex_);
     for (auto& [name, space] : spaces_) {
-      const std::string_view label = name.empty() ? kDefaultNamespace : name;
-      if (index != nullptr && std::exchange(space.named_in, index->header().id) != index->header().id) {
-        for (const NamespaceId id : {index->id_of(name), shared_id_of(name)})
-          news.emplace_back(name_for(CacheEvent::kMiss, raw(id), label), 0);
-      }
+      const std::string label = label_of(name);
+      if (index != nullptr && std::exchange(space.named_in, index->header().id) != index->header().id)
+        news.emplace_back(name_for(CacheEvent::kMiss, raw(name.id_in(*index)), label), 0);
       for (CacheEvent event{}; raw(event) < space.counts.size(); event = event + 1) {
         const uint64_t count = std::exchange(space.counts[raw(event)], 0);
         if (count == 0) continue;

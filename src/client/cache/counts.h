@@ -27,7 +27,7 @@ class UserCounts {
   Space& space_of(const CacheOptions& options) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Mutex mutex_;
-  std::map<std::string, Space> spaces_ ABSL_GUARDED_BY(mutex_);
+  std::map<SpaceName, Space> spaces_ ABSL_GUARDED_BY(mutex_);
 };
 
 class EvictionCounts {

@@ -64,7 +64,9 @@ HostAccess::~HostAccess() {
   }
   changed_.notify_all();
   if (thread_.joinable()) thread_.join();
-  if (worker_) worker_->close(1s);  // an exit should not wait for a dead device; the agent cleans up
+  if (!worker_) return;
+  counts_.report(*worker_, index_ && index_->stands() ? index_.get() : nullptr);
+  worker_->close(1s);  // an exit should not wait for a dead device; the agent cleans up
 }
 
 void HostAccess::join(const CacheOptions& options, Duration patience) {

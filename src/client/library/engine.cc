@@ -122,6 +122,7 @@ void Engine::close(Timeout timeout, bool interruptible) {
   shared_loop_.wait(closed_);
   {
     const MutexLock lock(shared_loop_.mutex);
+    if (agent_) agent_->leave_counts();
     agent_.reset();
   }
   shared_loop_.stop();

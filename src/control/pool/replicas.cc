@@ -551,7 +551,8 @@ std::bitset<kMaxDevices> Replicas::stragglers() const {
   for (const unsigned device : cluster::in_pool(sites_)) {
     const ManagerPort& port = ports_[device];
     const Duration unread = runtime_.now() - port.unread_since.value_or(runtime_.now());
-    slow[device] = port.late_at || port.lag > least + kStragglerLimit || unread > 2 * (least + kStragglerLimit);
+    slow[device] =
+        port.late_at || port.lag > least + kStragglerLimit || unread > 2 * (least + kStragglerLimit);
   }
   return slow;
 }

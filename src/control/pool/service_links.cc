@@ -26,7 +26,8 @@ Credential ServiceLinks::credential(DeviceIndex device) const {
 void ServiceLinks::extend(std::span<const Site> sites) {
   constexpr Duration kPatience = 2s;
   while (channels_.size() < sites.size()) {
-    channels_.emplace_back(runtime_, sites[channels_.size()].tcp(), credential(DeviceIndex{} + channels_.size()), kPatience);
+    channels_.emplace_back(runtime_, sites[channels_.size()].tcp(),
+                           credential(DeviceIndex{} + channels_.size()), kPatience);
   }
   for (size_t device = 0; device < sites.size(); ++device) {
     channels_[device].follow(sites[device].tcp());

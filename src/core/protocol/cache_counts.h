@@ -28,6 +28,7 @@ inline constexpr std::array<std::string_view, 9> kCacheEvents = {
 inline constexpr std::string_view kCacheCountPrefix = "cache:";
 inline constexpr std::string_view kDefaultNamespace = "(default)";
 inline constexpr std::string_view kOtherNamespaces = "(other)";
+inline constexpr std::string_view kSharedSuffix = " (shared)";  // of a shared namespace's name
 inline constexpr size_t kMostCountedNamespaces = 128;
 
 }  // namespace tenure

@@ -1,7 +1,8 @@
 // A device's service: what an operator needs from its machine that is not in its memory.
 //
-// Requests travel on a connection of Purpose::kService. But for kMoves, they touch no block and no record, are not
-// logged, and no promise depends on them. The service forgets its notices and questions when it restarts.
+// Requests travel on a connection of Purpose::kService. But for kMoves, they touch no block and no record,
+// are not logged, and no promise depends on them. The service forgets its notices and questions when it
+// restarts.
 #pragma once
 
 #include <array>
@@ -24,7 +25,7 @@ enum class ServiceCall : uint8_t {
   kAsk,
   kQuestions,  // an agent: nothing -> the ids of the questions that await its answer
   kAnswer,     // an agent: `id`, `offset`, the answer's `length`, then its next bytes -> nothing
-  kMoves,  // an agent: the MoveNews of this device, if it has any -> that of each device that was moved
+  kMoves,      // an agent: the MoveNews of this device, if it has any -> that of each device that was moved
 };
 
 struct ServiceRequest {

@@ -31,34 +31,30 @@ uint64_t Activity::Seen::rise(const std::string& name, uint64_t count) {
   return inherited ? 0 : more;
 }
 
-void Activity::add(const std::map<Use, const Json*>& answers, const State& state, Instant now) {
-  ++round_;
-  std::map<Use, Seen> before = std::exchange(seen_, {});
-  std::vector<CacheCount> counts = std::exchange(unnamed_, {});
-  for (const auto& [slot, member] : state.members) {
-    Seen& seen = seen_[member.use] = std::move(before[member.use]);
-    if (!answers.contains(member.use)) continue;
-    const Json& answer = *answers.at(member.use);
-    try {
-      const std::vector<uint64_t> busy = answer.value("busy_by_device", std::vector<uint64_t>());
-      for (const auto& [name, count] : answer.at("counts").get<std::map<std::string, uint64_t>>()) {
-        if (std::optional<CacheCount> parsed = parse_name(name))
-          counts.emplace_back(std::move(*parsed)).rise = seen.rise(name, count);
-      }
-      for (size_t device = 0; device < std::min<size_t>(busy.size(), kMaxDevices); ++device) {
-        if (busy[device] > 0) busy_[device] += seen.rise(std::to_string(device), busy[device]);
-      }
-      seen.inherited = false;
-    } catch (const Json::exception&) {  // `tenure_worker_up` shows it
+void Activity::take(Seen& seen, const Json& answer) {
+  try {
+    const std::vector<uint64_t> busy = answer.value("busy_by_device", std::vector<uint64_t>());
+    for (const auto& [name, count] : answer.at("counts").get<std::map<std::string, uint64_t>>()) {
+      if (std::optional<CacheCount> parsed = parse_name(name))
+        unfiled_.emplace_back(std::move(*parsed)).rise = seen.rise(name, count);
     }
+    for (size_t device = 0; device < std::min<size_t>(busy.size(), kMaxDevices); ++device) {
+      if (busy[device] > 0) busy_[device] += seen.rise(std::to_string(device), busy[device]);
+    }
+    seen.inherited = false;
+  } catch (const Json::exception&) {  // `tenure_worker_up` shows it
   }
+}
+
+void Activity::file_counts(Instant now) {
+  std::vector<CacheCount> counts = std::exchange(unfiled_, {});
   for (const CacheCount& count : counts) {
     if (!count.id.empty() && !count.name.empty()) names_[count.id] = count.name;
   }
   for (CacheCount& count : counts) {
     count.came_at = std::min(count.came_at, now);
     if (count.name.empty() && !names_.contains(count.id) && now < count.came_at + kNameComesWithin) {
-      if (count.rise > 0) unnamed_.push_back(std::move(count));
+      if (count.rise > 0) unfiled_.push_back(std::move(count));
       continue;
     }
     if (count.name.empty()) count.name = names_.contains(count.id) ? names_.at(count.id) : kOtherNamespaces;
@@ -66,9 +62,30 @@ void Activity::add(const std::map<Use, const Json*>& answers, const State& state
     if (count.rise > 0 || count.event <= raw(CacheEvent::kFailed))
       space_named(count.name).counts[count.event] += count.rise;
   }
+  std::erase_if(names_, [this](const auto& name) { return !spaces_.contains(name.second); });
+}
+
+void Activity::add_last(Use use, const Json& answer, Instant now) {
+  take(seen_[use], answer);
+  file_counts(now);
+  // An earlier answer may yet be added, and must not count again.
+  left_.push_back(use);
+  if (left_.size() <= kMaxSlots) return;
+  seen_.erase(left_.front());
+  left_.pop_front();
+}
+
+void Activity::add(const std::map<Use, const Json*>& answers, const State& state, Instant now) {
+  ++round_;
+  for (const auto& [slot, member] : state.members) {
+    Seen& seen = seen_[member.use];
+    seen.round = round_;
+    if (answers.contains(member.use)) take(seen, *answers.at(member.use));
+  }
+  std::erase_if(seen_, [this](const auto& seen) { return seen.second.round + 1 < round_; });
+  file_counts(now);
   if (spaces_.size() >= kMostCountedNamespaces)
     std::erase_if(spaces_, [this](const auto& space) { return space.second.round != round_; });
-  std::erase_if(names_, [this](const auto& name) { return !spaces_.contains(name.second); });
 }
 
 Activity::Space& Activity::space_named(const std::string& name) {

@@ -33,6 +33,16 @@ TEST(Activity, CountsEachEventOnceAndOutlivesItsWorker) {
   EXPECT_EQ(totals["busy"], Json::parse("[[1, 7]]"));
 }
 
+TEST(Activity, CountsALeaversLastAnswerOnceInAnyOrder) {
+  Activity activity({});
+  totals_after(activity, 1, {misses(3), misses(1)});
+  activity.add_last(Use{1}, Json::parse(misses(5)), {});
+  totals_after(activity, 1, {misses(4)});
+  activity.add_last(Use{2}, Json::parse(misses(2)), {});
+  activity.add_last(Use{3}, Json::parse(misses(10)), {});
+  EXPECT_EQ(activity.totals()["cache"]["a:b"]["miss"], 17);
+}
+
 TEST(Activity, LeavesOutWhatAnEarlierAgentCounted) {
   Activity activity(with_members(1, 1));
   totals_after(activity, 1, {misses(100)});

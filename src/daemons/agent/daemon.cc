@@ -335,6 +335,8 @@ void Daemon::handle(Peer& peer, Letter& letter) {
     if (const auto question = peer.questions.extract(fields.at("id").get<uint64_t>())) {
       question.mapped()(std::move(fields.at("answer")));
     }
+  } else if (letter.type == "counts") {
+    activity_.add_last(peer.use, fields.at("answer"), loop_.now());
   } else if (letter.type == "query" && !peer.query.running()) {
     const auto& topic = fields.at("topic").get_ref<const std::string&>();
     if (topic.size() > kMostTopicBytes) return refuse(peer.socket, "the agent knows no such topic", true);

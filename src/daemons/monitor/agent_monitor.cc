@@ -125,8 +125,13 @@ class AgentMonitor {
           host + Labels::value_type{"device", std::to_string(device)}, totals.busy[device]);
     }
     // Kubernetes has a label `namespace` of its own.
-    for (const auto& [name, counts] : totals.cache)
-      add_namespace(metrics, host + Labels::value_type{"cache_namespace", name}, counts);
+    for (const auto& [name, counts] : totals.cache) {
+      const bool is_shared = name.ends_with(kSharedSuffix);
+      const std::string plain = name.substr(0, name.size() - (is_shared ? kSharedSuffix.size() : 0));
+      add_namespace(metrics,
+                    {host[0], {"cache_namespace", plain}, {"scope", is_shared ? "shared" : "private"}},
+                    counts);
+    }
     metrics.gauge({"agent_workers", "Workers that have joined."}, host, answers.at("workers").size());
     for (const Json& worker : answers.at("workers")) add_worker(metrics, host, worker);
     co_return metrics.page();

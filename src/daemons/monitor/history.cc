@@ -37,6 +37,7 @@ void History::observe_device(DeviceIndex index, const control::Heads& poll) {
   if (seen.id != poll.id) seen = {poll.id};
   seen.in_use = poll.held();
   const uint64_t before = std::exchange(seen.rejections, poll.header.rejections);
+  device.rejections = seen.rejections;
   if (is_news && seen.rejections > before) add_rejections(index, seen.rejections - before, poll.now);
 
   device.longest_wait = {};

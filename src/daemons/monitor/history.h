@@ -39,6 +39,7 @@ class History {
   };
 
   struct Device {
+    std::optional<uint64_t> rejections;  // when it last answered
     uint64_t memory_losses = 0;
     Status status = Status::kBroken;
     std::map<FenceCause, uint64_t> fences;

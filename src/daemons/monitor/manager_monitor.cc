@@ -9,6 +9,7 @@
 #include "daemons/monitor/monitor.h"
 #include "daemons/monitor/periodic_check.h"
 #include "daemons/monitor/picture.h"
+#include "daemons/monitor/removed_devices.h"
 #include "page.h"
 
 namespace tenure::monitor {
@@ -113,9 +114,11 @@ class ManagerMonitor {
  public:
   ManagerMonitor(net::Loop& loop, const cluster::Config& config, unsigned index,
                  const manager::Manager& manager, std::function<std::string()> problem)
-      : history_(loop, kMirrorPeriod,
-                 [&manager, problem = std::move(problem)](History& history) {
+      : removed_(loop, config.managers[index].state),
+        history_(loop, kMirrorPeriod,
+                 [this, &manager, problem = std::move(problem)](History& history) {
                    history.observe(manager.polls(), manager.policy());
+                   removed_.exchange(history);
                    history.problem = problem();
                  }),
         server_(config.managers[index].http, [this, &config, key = config.managers_key()](net::Loop& web) {
@@ -129,6 +132,7 @@ class ManagerMonitor {
         }) {}
 
  private:
+  RemovedDevices removed_;
   Mirror<History> history_;
   WebServer server_;
 };

@@ -199,6 +199,9 @@ Page to_page_data(const Picture& picture) {
   for (const History::LossEvent& loss : picture.history.losses) {
     losses.push_back({{"at", wall(loss.device, loss.at)}, {"device", loss.device}, {"lost", loss.lost}});
   }
+  Json last_rejections = Json::array();
+  for (const History::Device& device : picture.history.devices)
+    last_rejections.push_back(control::or_null(device.rejections));
   const Json data = {{"version", TENURE_VERSION},
                      {"now", seconds(picture.now)},
                      {"took_s", (std::chrono::system_clock::now() - picture.now) / 1.0s},
@@ -207,6 +210,7 @@ Page to_page_data(const Picture& picture) {
                      {"problems", control::find_problems(picture.status)},
                      {"meters", meters_of(picture)},
                      {"hosts_asked_every_s", in_seconds(TotalsPoll::interval(picture.status.hosts.size()))},
+                     {"last_rejections", std::move(last_rejections)},
                      {"losses", std::move(losses)},
                      {"fences", std::move(fences)},
                      {"rejections", std::move(rejections)}};

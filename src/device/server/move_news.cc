@@ -27,7 +27,9 @@ class OwnSession : device::ReplyBuffer {
     session_ = device.admit(lane, who, now).session;
   }
 
-  void send(Op op, const auto& request) { device_.execute(lane_, session_, op, bytes_of(request), *this, now_); }
+  void send(Op op, const auto& request) {
+    device_.execute(lane_, session_, op, bytes_of(request), *this, now_);
+  }
 
   // Blank if it is refused.
   template <typename Value>
@@ -53,10 +55,12 @@ class OwnSession : device::ReplyBuffer {
 
 void fence_all_if_unnamed(OwnSession& own, const Layout& layout) {
   const auto header = own.load<ControlHeader>(layout.header.start);
-  for (Head head{}; obstacle_in(header) == Status::kUnnamed && raw(head) < header.heads_seen; head = head + 1) {
+  for (Head head{}; obstacle_in(header) == Status::kUnnamed && raw(head) < header.heads_seen;
+       head = head + 1) {
     const Tenancy<Incarnation> tenancy = own.load<HeadRecord>(layout.heads.at(raw(head))).tenancy;
     if (tenancy.in_use())
-      own.send(Op::kFence, Fence{.incarnation = tenancy.number(), .head = head, .cause = FenceCause::kDeviceLost});
+      own.send(Op::kFence,
+               Fence{.incarnation = tenancy.number(), .head = head, .cause = FenceCause::kDeviceLost});
   }
 }
 

@@ -9,7 +9,8 @@ namespace tenure::server {
 
 class MoveNewsDesk {
  public:
-  MoveNewsDesk(device::Device& device, DeviceIndex index, const Key& root, const std::optional<Key>& next_root)
+  MoveNewsDesk(device::Device& device, DeviceIndex index, const Key& root,
+               const std::optional<Key>& next_root)
       : device_(device), index_(index), roots_{root, next_root.value_or(root)} {}
 
   // Stops serving, and fences its hosts, if `brought` shows that another server has taken its place.

@@ -14,8 +14,9 @@ class NewsOfAMove : public testing::Test {
   // From another device, which has that setting for that one.
   static MoveNews told(size_t device, Setting server, const Key& root = {}, uint64_t founded = 0) {
     device::Rig other({.blocks = 64});
-    other.manager.store(other.layout.servers.at(device), server.bits());
-    other.manager.store(other.layout.header.start + offsetof(ControlHeader, managers) + ControlHeader::kFounded * sizeof founded, founded);
+    const Address board = other.layout.header.start + offsetof(ControlHeader, managers);
+    other.manager.swap({{other.layout.servers.at(device), 0, server.bits()},
+                        {board + ControlHeader::kFounded * sizeof founded, 0, founded}});
     return MoveNewsDesk(*other.device, {}, root, {}).exchange({}, {}, device::kStart).at(0);
   }
   Setting after(const MoveNews& news) {

@@ -62,7 +62,7 @@ Pool::Pool(const PoolOptions& options)
                 [this] { return problem(); }, settle_roots(options.server),
                 [this] { return server_.lacking(Feature::kManyDevices); },
                 [this] { return device_.traffic(); }, [this](Head head) { return device_.is_banned(head); },
-[this](ByteView news, DeviceTime now) { return moves_.exchange(service_lane_, news, now); }},
+                [this](ByteView news, DeviceTime now) { return moves_.exchange(service_lane_, news, now); }},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }) {
   options.before_serving(*this);

@@ -26,7 +26,9 @@ class Service {
     };
     std::function<TrafficByHead()> traffic = [] { return TrafficByHead(); };
     std::function<bool(Head)> is_banned = [](Head) { return false; };
-    std::function<std::vector<MoveNews>(ByteView, DeviceTime)> exchange_moves = [](ByteView, DeviceTime) { return std::vector<MoveNews>(); };
+    std::function<std::vector<MoveNews>(ByteView, DeviceTime)> exchange_moves = [](ByteView, DeviceTime) {
+      return std::vector<MoveNews>();
+    };
   };
 
   Service(ServerOptions options, DeviceTime now);

@@ -1,0 +1,14 @@
+# The live page and the metrics lost some counts, and merged others
+
+Found by a model that tried 0.5.0's page in a browser. The tests are in `tests/monitor/test_page_rates.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Workers that lived for a second gave 27 to 38% hits for a true 72%. A namespace that only they used had its evictions under `(other)` | The agent had only what it had asked for | A worker sends its counts, with its namespaces' names, as it closes |
+| A private and a shared namespace of one name had one row | Counts went by the name alone | A shared one's name has a suffix, which the metrics show as the label `scope` |
+| Rejected accesses fell when a manager restarted after a device's removal | Only the manager's timeline had them | It saves that device's last count. A manager that lacks it shows "≥" |
+| The column of workers was ten characters wide | It got what six others left | Workers have a line of their own |
+
+- **Cost.** One more message when a worker closes.
+- **Guessed wrong.** The first version reported through a call that restarts the cache's thread, and aborted in `close`.
+- **What is left.** A worker that is killed loses what it has counted since it was last asked. Counters in shared memory would mend that, but would put a table of names on the path of every get.
