@@ -1,7 +1,5 @@
 """Each file that a command writes fails in turn, and running it again finishes the job."""
 
-import itertools
-
 import pytest
 
 from harness import command, run, wait_until
@@ -28,13 +26,14 @@ def fail_each_write(tmp_path):
     run("cc", "-shared", "-fPIC", tmp_path / "shim.c", "-o", tmp_path / "shim.so")
 
     def until_none_fails(folder, *words):
-        for renames in itertools.count():
+        for renames in range(100):
             env = {"LD_PRELOAD": str(tmp_path / "shim.so"), "RENAMES": str(renames)}
             done = command(folder, *words, env=env, check=False)
             if "Input/output error" not in done.stderr:
                 assert renames > 0 and not list(folder.rglob("*.new"))
                 return done
             assert done.returncode == 1 and "cannot write" in done.stderr
+        raise AssertionError("it never ends")
 
     return until_none_fails
 

@@ -104,11 +104,11 @@ QuotaWants with_adds(const QuotaWants& wants, const Copies& copies, Head head,
 }
 
 // A draining device gets no part of a quota, unless no other is left.
-std::vector<Site> granting(std::span<const Site> sites, const Copies& copies) {
+std::vector<Site> granting(std::span<const Site> sites, const Policy& policy, const Copies& copies) {
   const std::vector<Site> all(sites.begin(), sites.begin() + std::ssize(copies));
   std::vector<Site> some = all;
   for (size_t device = 0; device < copies.size(); ++device) {
-    some[device].removed |= copies[device].heads.header.is_draining();
+    some[device].removed |= copies[device].heads.header.is_draining() || policy.removes(device);
     some[device].blocks = std::max<BlockCount>(copies[device].heads.capacity.of(all[device].blocks), 1);
   }
   return std::ranges::all_of(some, &Site::removed) ? all : some;
@@ -120,9 +120,12 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
                            const QuotaWants& wants, std::span<const BlockCount> kept = {}) {
   const std::optional<BlockCount> quota = policy.limit(head);
   if (!quota) return Limits(copies.size(), Allotment::kNoLimit);
-  const auto is_known = [](const Replica& copy) { return copy.serves() || copy.heads.is_removed(); };
-  if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, is_known)) return std::nullopt;
-  const Limits parts = split_quota(*quota, granting(sites, copies));
+  if (!policy.pool.fits(copies.size())) return std::nullopt;
+  for (size_t device = 0; device < copies.size(); ++device) {
+    if (!copies[device].serves() && !copies[device].heads.is_removed() && !policy.removes(device))
+      return std::nullopt;
+  }
+  const Limits parts = split_quota(*quota, granting(sites, policy, copies));
   std::vector<Stake> stakes;
   BlockCount held = 0;
   for (size_t device = 0; device < copies.size(); ++device) {

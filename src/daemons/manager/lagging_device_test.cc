@@ -91,6 +91,14 @@ TEST_F(LaggingDevice, ThatWasRemovedFencesNobodyForSilence) {
   EXPECT_TRUE(pool.rigs[1].record(1).tenancy.is_live());
 }
 
+TEST_F(LaggingDevice, ThatWasRemovedWhileAwayKeepsNoPartOfAQuota) {
+  ASSERT_TRUE(pool.run(op().set_quota(kHead, 60)).complete());
+  pool.down[1] = true;
+  ASSERT_TRUE(pool.run(op().set_duty(DeviceIndex{1}, control::Duty::kRemoved)).saved);
+  pool.pass(3s);
+  EXPECT_EQ(rig.manager.read<PolicyRecord>(rig.layout.policy.at(raw(kHead))).allotment.limit(), 60);
+}
+
 TEST_F(LaggingDevice, GetsASuspensionsEndByItsOwnClock) {
   pool.down[1] = true;
   ASSERT_TRUE(pool.run(op().suspend_silence(15min)).saved);

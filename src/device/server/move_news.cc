@@ -58,9 +58,9 @@ void fence_all_if_unnamed(OwnSession& own, const Layout& layout) {
   for (Head head{}; obstacle_in(header) == Status::kUnnamed && raw(head) < header.heads_seen;
        head = head + 1) {
     const Tenancy<Incarnation> tenancy = own.load<HeadRecord>(layout.heads.at(raw(head))).tenancy;
-    if (tenancy.in_use())
-      own.send(Op::kFence,
-               Fence{.incarnation = tenancy.number(), .head = head, .cause = FenceCause::kDeviceLost});
+    if (!tenancy.in_use()) continue;
+    own.send(Op::kFence,
+             Fence{.incarnation = tenancy.number(), .head = head, .cause = FenceCause::kDeviceLost});
   }
 }
 

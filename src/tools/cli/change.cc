@@ -6,6 +6,7 @@
 #include "core/base/duration.h"
 #include "core/base/link_trouble.h"
 #include "core/base/text.h"
+#include "core/config/deployment.h"
 
 namespace tenure::cli {
 
@@ -29,6 +30,10 @@ void refuse_unknown_head(const cluster::Config& config, Head head) {
 bool is_revoked(const cluster::Config& config, Head head, const control::Policy& policy) {
   const std::optional<uint32_t> generation = config.key_generation(head);
   return generation && policy.heads.contains(head) && *generation < policy.heads.at(head).key_floor.value();
+}
+
+Console::Console(const Common& common) : config(cluster::load_config(common.dir)) {
+  cluster::tell_machines_of_new_managers(config);
 }
 
 control::PoolStatus Console::status(Duration timeout) {

@@ -1,0 +1,13 @@
+# Old copies of `cluster.toml` did harm between the runbook's steps
+
+Found by models that tested the core and the operator's tools. The tests are in `tests/policy/test_files_that_lag.py`, and `LaggingDevice.ThatWasRemovedWhileAwayKeepsNoPartOfAQuota`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After `device remove`, hosts got neither their share nor their quota until a manager had the new file | An earlier fix ended fences for silence on a removed device. Hosts stayed live there, so managers looked there for their records | Shares and allotments leave out a device that the policy removes |
+| Meanwhile every host was reported as stalled | The same: they are silent there | So does a host's state |
+| A device and a manager that were replaced from `machines/` lifted a ban, and shrank the quorum to one | Managers are added by hand, and nothing told those copies. The two replacements founded a pool of their own | `health`, `status` and each change of policy give those folders the admin folder's file, if it has more managers |
+
+- **Not chosen.** A warning from `health` leaves the trap in place. Symbolic links do not survive `tar` or `rsync -a`.
+- **Cost.** A command that only looks may write those files once.
+- **What is left.** A copy that was taken out of `machines/` before the pool grew is an old file like any other. Other edits by hand reach `machines/` only with the next change of hosts or devices.
