@@ -22,6 +22,7 @@
   | A host that was given the new address can still reach the old | Its agent takes the news there too |
   | A device that was removed by force comes back within the managers' reach | They had stopped dialling it. They now go on until it has the policy |
 
+- **Found on the way.** A manager noted a server's address only between two looks at the former ones, so it could admit a server and never note it. `test_a_device_can_return_to_a_server_that_was_shut` showed that once the first move took effect sooner. It now notes the address at the first answer.
 - **Not chosen for those.** An agent that just leaves the old server would let it serve the other hosts. Agents that tell managers of former addresses would let a host choose what managers dial. Devices that ask each other would need routes that no pool has had to provide.
 - **Their cost.** One small request from each agent to each device every 5 s, and at most four a second at a device. The old server serves on for up to that interval. One of 0.5.0 does not understand the news.
 - **What is left** is just what the proof covers: an old server that nobody reaches who has heard of the move or removal (`nobody_who_reaches_it`, `StaysOutOfReach`). Two servers at one address are the same two runs, with the managers taking the second for the first after a reboot.

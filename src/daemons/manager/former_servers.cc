@@ -130,7 +130,6 @@ std::string FormerServers::problem() const {
 
 Task<> FormerServers::watch() {
   for (;;) {
-    if (present_.ok()) note_present();
     std::vector<Sighting> seen;
     for (const KnownServer& server : former()) {
       const control::Replica copy = co_await bring_to(server, port_, policy_, known_);

@@ -31,6 +31,8 @@ class FormerServers {
   FormerServers(control::ManagerPort& port, const control::Heads& present, const control::Policy& policy,
                 Signal& policy_due, KnownServers& known);
 
+  // Call it when the server at the present address answers.
+  void note_present();
   // Whether that server, at the present address, must go on waiting though the policy does not say so: its
   // name would not tell it from a former one.
   bool doubts(const control::Heads& server) const;
@@ -46,7 +48,6 @@ class FormerServers {
 
   bool is_named_as(const Sighting& former, const control::Heads& server) const;
   Task<> watch();
-  void note_present();
   KnownServers former() const;
 
   control::ManagerPort& port_;
