@@ -2,6 +2,7 @@
 
 import pytest
 from test_membership_checks import started
+from test_up_endings import kill_and_await_the_next
 
 from faults import dead
 from harness import is_kept, kept_claim, wait_until
@@ -65,3 +66,11 @@ def test_a_takeover_that_cannot_start_one_device_leaves_the_other_serving(config
     file.write_text(good)
     cluster.up()
     assert all(map(is_kept, claims))
+
+
+def test_a_takeover_that_follows_a_removal_still_restarts_daemons(configure):
+    cluster = configure().up()
+    end_supervisor(cluster)
+    cluster.tenure("host", "remove", 1)
+    cluster.up()
+    kill_and_await_the_next(cluster, cluster.host(0)["pid"])

@@ -199,8 +199,10 @@ void Supervisor::adopt_config() {
   for (const auto& [daemon, entry] : supervised_) {
     if (wanted.contains(daemon)) continue;
     disk_.say(spdlog::level::info, fmt::format("{} has left {}", name_of(daemon), cluster::kConfigFile));
-    pids_.processes.erase(daemon);
   }
+  std::erase_if(pids_.processes, [&wanted](const auto& entry) {
+    return entry.first.kind != Kind::kSupervisor && !wanted.contains(entry.first);
+  });
   std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
   publish(pids_);
 }
