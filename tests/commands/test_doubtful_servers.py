@@ -27,7 +27,8 @@ def assert_none_answers(rack, state, block):
     assert {words: each.returncode for words, each in done.items()} == dict.fromkeys(questions, 1)
     assert ("is not sure" if state == "waiting" else "is unknown") in done[questions[0]].stdout
     status = rack.status()
-    assert (status["unreachable"], status["free"], status["hosts"][0]["state"]) == ([0], 0, "unknown")
+    assert (status["left_out"], status["free"], status["hosts"][0]["state"]) == ([0], 0, "unknown")
+    assert status["unreachable"] == []
 
 
 def start_spare(rack, new):
