@@ -18,10 +18,11 @@ def test_a_removed_device_that_a_manager_still_lists_stalls_no_host_and_no_quota
     wait_until(lambda: rack.status("m0")["hosts"][0]["state"] == "live")
 
 
-def test_replacements_get_a_file_with_the_added_managers(start_rack):
+@pytest.mark.parametrize("more", ["[[manager]]", "share_cache = true"])
+def test_replacements_get_a_file_with_edits_by_hand(start_rack, more):
     rack = start_rack()
     file = rack.admin / "cluster.toml"
-    file.write_text(file.read_text() + "\n[[manager]]\n")
+    file.write_text(file.read_text() + f"\n{more}\n")
     problems(rack)
     for name in "d0", "m0":
         assert (rack.folder_for(name) / "cluster.toml").read_text() == file.read_text()

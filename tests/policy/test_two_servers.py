@@ -320,3 +320,10 @@ def test_up_needs_no_move_after_an_address_was_edited(configure):
     file = cluster.dir / "cluster.toml"
     file.write_text(file.read_text().replace(old, new))
     assert [host["state"] for host in cluster.up().status()["hosts"]] == ["live", "banned"]
+
+
+def test_replacements_get_the_address_that_a_device_was_moved_to(move):
+    move = move()
+    move.tell("admin", "m0")
+    move.order("--from", move.old)
+    assert not any(move.old in file.read_text() for file in move.rack.admin.rglob("cluster.toml"))

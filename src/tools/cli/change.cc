@@ -33,7 +33,7 @@ bool is_revoked(const cluster::Config& config, Head head, const control::Policy&
 }
 
 Console::Console(const Common& common) : config(cluster::load_config(common.dir)) {
-  cluster::tell_machines_of_new_managers(config);
+  cluster::tell_machines_of_edits(config);
 }
 
 control::PoolStatus Console::status(Duration timeout) {
