@@ -26,6 +26,7 @@ class Dialler {
 
   bool looking_up() const { return static_cast<bool>(end_of_lookup_); }
   bool is_in_line() const { return handshake_ && (!endpoint_.ring_socket.empty() || is_all_taken(socket_)); }
+  void probe(bool often) const { probe_often(socket_, often); }
   // Rises with each step and each further address, so that each gets the caller's full patience.
   uint64_t progress() const { return progress_; }
   // Why it failed, if the cause is on this side.

@@ -1,8 +1,12 @@
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
+#include <unistd.h>
 
 #include "core/net/handshake.h"
 #include "core/net/loop.h"
 #include "core/net/socket.h"
+#include "core/runtime/channel.h"
 
 namespace tenure::net {
 namespace {
@@ -65,6 +69,39 @@ TEST_F(ThinPath, ALinkThatIsGivenUpSendsNoMore) {
   link->abandon();
   link.reset();
   EXPECT_LT(read_request(), kRequestBytes);
+}
+
+// Of those in this process.
+int socket_connected_to(const Fd& listener) {
+  for (int socket = 0; socket < 1024; ++socket) {
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 && peer.sin_family == AF_INET &&
+        ntohs(peer.sin_port) == port_of(listener))
+      return socket;
+  }
+  return -1;
+}
+
+TEST(PlaceInLine, IsGivenUpIfTheDeviceHasLostItThoughItsResetIsLostToo) {
+  Loop loop;
+  Fd listener = listen_tcp("127.0.0.1:0");
+  Channel channel(loop, {"127.0.0.1:" + std::to_string(port_of(listener))}, {}, 200ms);
+  channel.stay_in_line(1h);
+  std::optional<Status> answer;
+  channel.send(Op::kLoad, {}, {}, [&](const ReplyView& reply) { answer = reply.status; });
+  while (!answer && !channel.seems_down(500ms)) loop.turn(loop.now() + 10ms);
+  ASSERT_FALSE(answer);
+
+  const int client = socket_connected_to(listener);
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  ASSERT_EQ(setsockopt(client, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  listener = {};
+  ASSERT_EQ(setsockopt(client, SOL_SOCKET, SO_DETACH_FILTER, &filter, sizeof filter), 0);
+  // The usual probe comes after 30 s.
+  for (const Instant end = loop.now() + 20s; !answer && loop.now() < end;) loop.turn(loop.now() + 10ms);
+  EXPECT_EQ(answer, Status::kBroken);
 }
 
 }  // namespace

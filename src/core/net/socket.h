@@ -61,6 +61,9 @@ Fd connect_tcp(const SocketAddress& address);
 size_t unacknowledged(const Fd& socket);
 // Whether a TCP peer's kernel has acknowledged all that it has room for.
 bool is_all_taken(const Fd& socket);
+// Whether the kernel asks a quiet TCP peer every second if it still has the connection. Other sockets ignore
+// it.
+void probe_often(const Fd& socket, bool often);
 // Whether the peer has closed, whatever is still to be read.
 bool has_hung_up(const Fd& socket);
 // Otherwise the kernel goes on sending them after the close.
