@@ -30,7 +30,7 @@ struct Grant {
   Head head{};
   Slot slot{};
   uint32_t hosts = 1;                          // in the cluster's configuration, for fair shares
-  std::vector<Ticket> devices;                 // by DeviceIndex; it only grows
+  std::vector<Ticket> devices;                 // by DeviceIndex
   bool agent_stops = false;                    // so its workers must beat for the host until it is back
   std::shared_ptr<Testimonies> testimonies{};  // the slot's; null if the agent keeps none
   bool operator==(const Grant&) const = default;

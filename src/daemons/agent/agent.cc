@@ -91,6 +91,12 @@ std::vector<control::Site> Agent::sites() const {
 void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
   listed_ = devices.size();
   context_->options.hosts = hosts;
+  // Nothing is on one to which it never sent an Attach, as when an addition is undone.
+  while (devices_.size() > devices.size() &&
+         state().attachments.at(DeviceIndex{} + (devices_.size() - 1)).nonce == 0) {
+    devices_.pop_back();
+    context_->state.attachments.erase(DeviceIndex{} + devices_.size());
+  }
   devices_.resize(std::max(devices_.size(), devices.size()));
   for (size_t index = 0; index < devices.size(); ++index) follow(index, believed(devices, index));
   context_->grants_due.notify();

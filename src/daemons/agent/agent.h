@@ -69,7 +69,8 @@ class Agent {
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();
 
-  // Takes on new devices, and follows those that have moved or left. It keeps any that `devices` lacks.
+  // Takes on new devices, and follows those that have moved or left. It keeps any that `devices` lacks, if it
+  // has attached there.
   void extend(std::span<const control::Site> devices, uint32_t hosts);
 
   // Before an orderly exit: if workers still run, sees to it that the host is not fenced for silence within

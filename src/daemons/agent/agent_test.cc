@@ -420,6 +420,18 @@ TEST_F(AgentTest, KeepsItsIncarnationOnADeviceThatNeitherTheListNorAWorkerHas) {
   EXPECT_EQ(host.ticket(1, 1).credential.value().identity.incarnation, Incarnation{1});
 }
 
+TEST_F(AgentTest, ForgetsADeviceThatNeverRanOnceTheListLacksIt) {
+  host.join(1);
+  pool.add(512);
+  pool.down[1] = true;
+  for (const size_t listed : {2, 1}) {
+    host.agent->extend(std::span(pool.sites).first(listed), 1);
+    pool.pass(1s);
+    EXPECT_EQ(host.grants.at(Use{1}).devices.size(), listed);
+    EXPECT_EQ(host.agent->mislisted(), std::nullopt);
+  }
+}
+
 TEST_F(AgentTest, FreesADeadWorkersBlocksBeforeItStops) {
   host.join(1);
   ASSERT_EQ(rig.claim(host.worker(1), 0, 10), Status::kOk);
