@@ -8,8 +8,8 @@
 **Cause.** Every such block counted as what it had written, though some had been promised all their memory. And a block with two pages counted as wholly written, since its index might be freed while it was read.
 
 **Fix.** A block below the highest capacity since the last overcommit counts in full. Any other counts as its pages, and its index is held as in a recount.
-A restarted device works that mark out from the last server's figures. If both kinds are held then, it takes the present capacity for it.
-**That is open:** a model that tested the fix saw writes fail so. The memory should keep the mark. `CapacityTest.ExpectedToFailARestartTellsPromisedBlocksFromOvercommittedOnes` shows it.
+At first a restarted device worked that mark out from the last server's figures. If both kinds were held, it took the present capacity for it, and a model that tested the fix saw writes fail.
+The superblock now keeps the mark, and only memory from 0.5.0 is guessed at. `CapacityTest.ARestartTellsPromisedBlocksFromOvercommittedOnes` shows it.
 
 **Cost.** After a fall, nothing is granted until what is held fits, so one insert may evict many.
 

@@ -6,8 +6,9 @@ namespace {
 constexpr Duration kRestPerBlock = 200ns;  // after a count
 constexpr Duration kRestPerIndex = 5us;
 
-// The last server's figures do not say how high the capacity has been, only whether it spared any block.
 BlockCount promised_by_last_server(const Memory& memory) {
+  if (memory.superblock().promised != 0) return memory.superblock().promised - 1;
+  // The figures of 0.5.0 do not say how high the capacity has been, only whether it spared any block.
   const Layout& layout = memory.layout();
   const Capacity& shown = memory.at(layout.capacity, 0);
   if (memory.at(layout.backing, 0).budget < shown.of(layout.blocks) * kBlockBytes) return 0;
@@ -47,6 +48,7 @@ void CapacityKeeper::tend(DeviceTime now) {
   const uint64_t backed = std::min(data_.backing().budget, budget == 0 ? UINT64_MAX : budget);
   set_capacity(overcommit ? memory_.layout().blocks : backed / kBlockBytes);
   census_.set_promised(overcommit ? 0 : std::max(census_.promised(), census_.capacity()));
+  put(memory_.superblock().promised, census_.promised() + 1);
   if (now >= next_count_) count_unbacked(now);
 
   enforced_ = std::clamp((census_.capacity() + unbacked_) * kBlockBytes, budget, enforced_);

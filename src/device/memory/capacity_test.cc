@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -53,8 +52,7 @@ TEST_F(CapacityTest, ABlockThatWasPromisedItsMemoryCountsInFullPastAFallenCapaci
   EXPECT_EQ(claim(alice, 1), Status::kOk);
 }
 
-// A known issue. The memory does not keep how high the capacity has been.
-TEST_F(CapacityTest, ExpectedToFailARestartTellsPromisedBlocksFromOvercommittedOnes) {
+TEST_F(CapacityTest, ARestartTellsPromisedBlocksFromOvercommittedOnes) {
   set_budget(8, true);
   ASSERT_EQ(claim(alice, 100), Status::kOk);
   set_budget(8);
@@ -62,7 +60,7 @@ TEST_F(CapacityTest, ExpectedToFailARestartTellsPromisedBlocksFromOvercommittedO
   set_budget(4);
   ASSERT_EQ(header().free, 1);
   restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(header().free, 1), "");
+  EXPECT_EQ(header().free, 1);
 }
 
 TEST_F(CapacityTest, ABlockThatWasPromisedNothingCountsAsThePagesThatItHas) {
