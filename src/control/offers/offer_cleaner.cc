@@ -91,6 +91,7 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
     // A stall of the device counts as one round, since it held up the offer's parties as well.
     sighting.stuck += std::min(inbox.now - std::exchange(sighting.last, inbox.now), kAgentsRound);
     watched_.insert(static_cast<Head>(offer.index / kOffersPerHead));
+    if (offer.state.is_abandoned()) co_return true;
     if (sighting.stuck < kStepLimit) {
       const Owner party = Owner::from_bits(offer.state.party());
       if (party.state() != BlockState::kOwned) co_return false;  // a manager has no slot to show its end
@@ -110,9 +111,9 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
   co_return held == 0U;
 }
 
-// A record names a slot, which another worker may have by now. But a slot is swept before it is used again,
-// so the words show it: an offerer owns the last word until it has offered them all, and an acceptor owns the
-// first from when it has taken any.
+// A record names a slot, which on a device of 0.5.0 another worker may have by now. But a slot is swept
+// before it is used again, so the words show it: an offerer owns the last word until it has offered them all,
+// and an acceptor owns the first from when it has taken any.
 Task<bool> OfferCleaner::may_be_at_work(const Offer& offer) {
   const Owner party = Owner::from_bits(offer.state.party());
   const bool live = co_await may_be_live_slot(party);

@@ -259,9 +259,24 @@ Status Mailbox::open_slot(const Call& call, const SlotCommand& command) {
     return before == Tenancy(command.epoch, Standing::kLive) ? Status::kOk : Status::kMismatch;
   }
   if (get(slot.owned) != 0) return note(call, entry, Status::kUnswept);
+  if (before.standing() == Standing::kFenced) mark_unfinished_offers(entry.after);
   note_name(call, entry.after, raw(command.epoch));
   commit(call, entry, slot.tenancy, Standing::kLive);
   return Status::kOk;
+}
+
+// A record names a slot and no epoch, so its next worker would seem to be at work on what the last one left.
+void Mailbox::mark_unfinished_offers(Owner slot) {
+  const Region<OfferState>& offers = memory_.layout().offers;
+  for (uint64_t record = 0; record < get(memory_.header().heads_seen) * kOffersPerHead; ++record) {
+    OfferState& state = memory_.at(offers, record);
+    const OfferState seen = get(state);
+    if (seen.party() != slot.bits() ||
+        (seen.stage() != OfferStage::kWriting && seen.stage() != OfferStage::kTaken))
+      continue;
+    const std::lock_guard lock(control_.lock_of(offers.at(record)));
+    if (get(state) == seen) put(state, seen.abandoned());
+  }
 }
 
 Status Mailbox::fence_slot(const Call& call, const Identity& who, const SlotCommand& command,

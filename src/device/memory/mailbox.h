@@ -38,6 +38,7 @@ class Mailbox {
   void note_name(const Call& call, Owner worker, uint32_t epoch);
   void finish_head_fence(const Call& call, Head head);
   Status open_slot(const Call& call, const SlotCommand& command);
+  void mark_unfinished_offers(Owner slot);
   Status fence_slot(const Call& call, const Identity& who, const SlotCommand& command, Answer& answer);
   void finish_slot_fence(const Call& call, Head head, Slot slot);
   void fence_workers(Call call, Head head);

@@ -1,5 +1,4 @@
 // Offers that take several requests.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/worker/extents/offering.h"
@@ -161,21 +160,18 @@ TEST_F(LargeOffers, OneWhoseAcceptorDiesIsFreedThoughItsSlotIsTakenAgain) {
   EXPECT_EQ(rig.header().free, kBlocks);
 }
 
-// A known issue. A record names a slot and no epoch, so the cleaner takes the next worker for the dead one.
-TEST_F(LargeOffers, ExpectedToFailOneWhoseGiverDiesIsFreedInASecondThoughItsSlotIsTakenAgain) {
+TEST_F(LargeOffers, OneWhoseGiverDiesIsFreedInASecondThoughItsSlotIsTakenAgain) {
   const Entries entries = claim(*giver);
   Task<Published> giving = give(*giver, entries);
   await_first_request_of(entries);
   giving = {};
   restart(0, giver);
   clean_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, kBlocks), "");
-  clean_for(5s);
   EXPECT_EQ(rig.header().free, kBlocks);
 }
 
-// A known issue. The device was killed after the record's CAS, so no word shows that its acceptor was swept.
-TEST_F(LargeOffers, ExpectedToFailOneWhoseAcceptorDiesBeforeItsFirstWordIsFreedBeforeItsDeadline) {
+// The device was killed after the record's CAS, so no word shows that its acceptor was swept.
+TEST_F(LargeOffers, OneWhoseAcceptorDiesBeforeItsFirstWordIsFreedInASecond) {
   const Entries entries = claim(*giver, 8);
   ASSERT_EQ(pool.run(publish(*giver, entries, {.to = kReceiver, .lifetime = 30s})), Published::kReady);
   const device::Client& acceptor = clients[raw(kReceiver)];
@@ -183,9 +179,7 @@ TEST_F(LargeOffers, ExpectedToFailOneWhoseAcceptorDiesBeforeItsFirstWordIsFreedB
       acceptor.swap({standing().at(0).moved_to(rig.layout, OfferStage::kTaken, acceptor.holder().bits())}),
       Status::kOk);
   restart(2, receiver);
-  clean_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, kBlocks), "");
-  clean_for(11s);
+  clean_for(1s);
   EXPECT_EQ(rig.header().free, kBlocks);
 }
 
