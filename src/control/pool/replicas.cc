@@ -283,7 +283,8 @@ class Settlement {
     date_suspension();
   }
 
-  // Each memory has its own clock. One that the command did not see gets the time that another has left.
+  // Each memory has its own clock. One that the command did not see gets the time that another has left, or
+  // else what is left by this party's clock.
   void date_suspension() {
     const Setting order = policy_.pool.suspended_until;
     const auto is_dated = [&](size_t device) {
@@ -291,8 +292,16 @@ class Settlement {
     };
     std::optional<Duration> left;
     for (size_t device = 0; order.value() != 0 && device < copies_.size(); ++device) {
-      if (copies_[device].serves() && is_dated(device))
+      if (!is_dated(device)) continue;
+      const Instant now = ports_[device].reader.runtime().now();
+      auto& [seen, ends] = ports_[device].suspension;
+      if (copies_[device].serves()) {
         left = policy_.suspension_end(device) - copies_[device].heads.now;
+        seen = policy_.devices[device].suspended_until;
+        ends = now + *left;
+      } else if (!left && seen == policy_.devices[device].suspended_until) {
+        left = ends - now;
+      }
     }
     for (size_t device = 0; left && device < copies_.size(); ++device) {
       const Replica& copy = copies_[device];

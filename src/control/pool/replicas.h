@@ -58,6 +58,7 @@ class ManagerPort {
   std::optional<Instant> unread_since;  // when the oldest reading began that has not ended
   // How long the device steadily takes to answer, if that is known. A pinned channel allows for it.
   Duration lag{};
+  std::pair<Setting, Instant> suspension;  // the device's last, and its end by this party's clock
 
  private:
   const Credential credential_;

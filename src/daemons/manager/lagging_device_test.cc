@@ -114,5 +114,19 @@ TEST_F(LaggingDevice, GetsASuspensionsEndByItsOwnClock) {
   expect_lead(1h);
 }
 
+TEST_F(Quorum, ASuspensionKeepsItsLengthThoughTheOnlyDeviceRebootsWithAnotherClock) {
+  begin(3);
+  ASSERT_TRUE(pool.run(control::Operator(pool, pool.sites, {}).suspend_silence(15min)).complete());
+  const Instant ends = pool.now() + 15min;
+  for (const Duration lead : {2h, 1h}) {
+    pool.pass(3s);
+    pool.clock_lead[0] = lead;
+    wipe(0);
+    pool.pass(3s);
+    const Duration left = pool.run(control::Operator(pool, pool.sites, {}).status()).suspension();
+    EXPECT_LE(std::chrono::abs(pool.now() + left - ends), 3s);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::manager
