@@ -1,9 +1,18 @@
-# A starved device frees a fenced host's blocks late
+# A starved device freed a fenced host's blocks late
 
-**Open.** Found by a model that tested 0.5.0 under stress. With a 400th of a core for each thread, 600,000 blocks took over 25 s while claims were served. Two starved soaks failed so too.
+Found by a model that tested 0.5.0 under stress. With a 400th of a core for each thread, 600,000 blocks took over 25 s while claims were served. Two starved soaks failed so too.
 
-**Cause,** by reading. A sweep has no priority, takes several round trips, and reads every segment in use.
+**Cause.** A sweep needed a new link and several round trips, each within 2 s, and ran on one thread with no priority.
 
-**No fix has been tried.** The device could sweep at the fence, on every lane.
+**Fix.** Any request of a manager that finds blocks unswept 1.3 s after their fence sets all lanes to work, but for the one for beats. Each takes a step before each of its rounds, in that manager's name. No reply need reach anybody.
+The same case then took 3.5, 3.7 and 3.7 s. The soaks were not run again.
 
-**Tests,** which are expected to fail: `SweepTest.ExpectedToFailOneBlockIsFreeInTenSecondsThoughEachTurnTakesThree` and `StarvedDevice.ExpectedToFailIsSweptInTenSecondsIfItsAnswersTakeThree`.
+| Other option | Why not |
+|---|---|
+| Sweep inside the fence | It runs on the lane for beats, and leases hold blocks back for 1.1 s |
+| A thread of its own | One more 400th of a core is no faster than the one that it had |
+| Sweep with no sweeper about | The log would need a new kind of party, which older audits reject |
+
+**Cost.** One branch for each request. While a sweep is overdue, each round of claims waits for a step of up to 4,096 words. A device that gets no CPU can still keep no limit.
+
+**Tests.** `SweepTest.OneBlockIsFreeInTenSecondsThoughEachTurnTakesThree` and `StarvedDevice.IsSweptInTenSecondsIfItsAnswersTakeThree`.

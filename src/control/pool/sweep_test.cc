@@ -1,6 +1,5 @@
 #include "control/pool/sweep.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/pool/testing.h"
@@ -44,9 +43,7 @@ class SweepTest : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(, SweepTest, testing::Bool(), testing::PrintToStringParamName());
 
-// A known issue, which failed two starved soaks. A sweep takes its turns among all others, and reads every
-// segment that is in use, however little the host held.
-TEST_P(SweepTest, ExpectedToFailOneBlockIsFreeInTenSecondsThoughEachTurnTakesThree) {
+TEST_P(SweepTest, OneBlockIsFreeInTenSecondsThoughEachTurnTakesThree) {
   claim_in_every_segment(rig.worker(1), 0);
   const device::Client victim = rig.worker(0);
   ASSERT_EQ(rig.claim(victim, rig.layout.blocks - 1), Status::kOk);
@@ -54,9 +51,10 @@ TEST_P(SweepTest, ExpectedToFailOneBlockIsFreeInTenSecondsThoughEachTurnTakesThr
   ASSERT_TRUE(pool.run(read_heads(patient, rig.layout)).ok());
   rig.fence(victim);
   pool.spacing = 3s;
+  pool.has_lanes = true;
   const Task<Swept> sweeping = sweep(patient);
   pool.pass(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.record(0).stale, 0), "");
+  EXPECT_EQ(rig.record(0).stale, 0);
 }
 
 TEST_P(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {

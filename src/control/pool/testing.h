@@ -17,7 +17,10 @@ class TestPool : public Runtime {
   device::Rig& add(BlockCount blocks) {
     sites.push_back({{std::to_string(rigs.size())}, 0, blocks});
     down.push_back(false);
-    return rigs.emplace_back(device::DeviceOptions{.blocks = blocks});
+    const auto call_sweepers = [this, index = rigs.size()] {
+      if (has_lanes) sweeps_[index] = after(0s, [this, index] { sweep_overdue(index); });
+    };
+    return rigs.emplace_back(device::DeviceOptions{.blocks = blocks, .call_sweepers = call_sweepers});
   }
 
   // It then admits nobody, as a new device does.
@@ -56,6 +59,7 @@ class TestPool : public Runtime {
   Duration spacing{};                       // the least time between two requests of one link
   Duration per_byte{};                      // of a request, on top of that
   Duration per_dial{};                      // dials take turns, those that were given up too
+  bool has_lanes = false;                   // that finish overdue sweeps, as a server's do
   uint64_t dials = 0;
   std::array<Duration, kMaxDevices> clock_lead{};
   uint64_t bytes_loaded = 0;
@@ -129,9 +133,13 @@ class TestPool : public Runtime {
   };
 
   DeviceTime device_time() const { return device::kStart + now_.time_since_epoch(); }
+  void sweep_overdue(size_t index) {
+    while (rigs[index].device->sweep_overdue({}, device_time() + clock_lead[index])) rigs[index].drain();
+  }
   Task<> idle(Duration time) { co_await sleep(*this, time); }
 
   std::vector<TestLink*> links_;
+  std::array<Timer, kMaxDevices> sweeps_;
   Instant now_{};
   Instant line_ends_{};
   uint64_t random_ = 1;

@@ -1,7 +1,6 @@
 // Managers and commands together, on real devices.
 #include "daemons/manager/manager.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/pool/allotments.h"
@@ -182,12 +181,13 @@ TEST_F(StarvedDevice, ALostHandshakeCostsASecondRightAfterOneSlowPoll) {
   expect_a_lost_handshake_to_cost_a_second();
 }
 
-// A known issue. A sweep's link does not wait so long, and its round trips follow one another.
-TEST_F(StarvedDevice, ExpectedToFailIsSweptInTenSecondsIfItsAnswersTakeThree) {
+// A sweep's link does not wait so long, and its round trips follow one another.
+TEST_F(StarvedDevice, IsSweptInTenSecondsIfItsAnswersTakeThree) {
+  pool.has_lanes = true;
   slow_down_to(3s);
   rig.fence(worker);
   pool.pass(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.header().free, 1024), "");
+  EXPECT_EQ(rig.header().free, 1024);
 }
 
 TEST_F(StarvedDevice, IsSweptIfItsAnswersSuddenlyTakeOverASecond) {

@@ -79,6 +79,17 @@ TEST(Grace, GoesToEveryHostOnceWhenAManagerReachesARunningServerAtANewAddress) {
   EXPECT_EQ(after_dialling(3), kStart + 2s + kGrace);
 }
 
+TEST(StandIn, LoadsNoHintWhileTheDeviceWaitsForThePolicy) {
+  Rig rig({.server = ServerName{1}, .members = {{Head{0}, 0}}});
+  rig.answer_start();
+  const Identity stand_in = Credential{rig.worker(0).identity()}.for_purpose(Purpose::kWatch).identity;
+  const Range hint{rig.layout.cache_hints.start,
+                   raw(rig.layout.cache_hints.at(1)) - raw(rig.layout.cache_hints.start)};
+  ASSERT_EQ(rig.connect(stand_in).command(Op::kLoad, hint), Status::kOk);
+  rig.open();
+  EXPECT_NE(rig.connect(stand_in).command(Op::kLoad, hint), Status::kOk);
+}
+
 class StoppedAgent : public testing::Test {
  protected:
   StoppedAgent() {

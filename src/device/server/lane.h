@@ -67,6 +67,7 @@ class Lane {
   void adopt(Arrival arrival);
   void ring(std::optional<Head> head);
   void recall_loans();
+  void begin_sweeping();
   Purpose purpose() const { return purpose_; }
   size_t connections() const { return connections_; }
   size_t unread_arrivals();
@@ -111,6 +112,7 @@ class Lane {
     bool managers_rung = false;
     bool loans_granted = false;
     bool loans_recalled = false;
+    bool sweep_overdue = false;
   };
 
   void loan_granted();
@@ -149,6 +151,7 @@ class Lane {
   std::vector<Client*> active_;  // those that epoll alone would not bring back in time
   std::vector<Client*> polled_;  // rings that it looks at, in place of being rung
   bool news_ = false;            // a client has been activated since the last round
+  bool sweeps_ = false;          // a step before each round
   Line singles_;
   Line streams_;
   FairQueue lines_;

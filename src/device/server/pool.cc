@@ -179,6 +179,7 @@ device::DeviceOptions Pool::complete(const PoolOptions& options) {
   device.lanes = options.server.lanes.total();
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  device.call_sweepers = [this] { server_.call_sweepers(); };
   device.has_worker = std::bind_front(&Server::has_worker, &server_);
   device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
   device.memory_left = [file = device.memory](uint64_t resident) {

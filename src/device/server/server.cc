@@ -142,6 +142,13 @@ Endpoint Server::endpoint() const {
   return {cluster::format_address({host, parts_->acceptor->port()}), parts_->options.ring_socket};
 }
 
+// Nothing may delay a beat.
+void Server::call_sweepers() {
+  for (Lane& lane : parts_->lanes) {
+    if (lane.purpose() != Purpose::kWatch) lane.begin_sweeping();
+  }
+}
+
 void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
 
 std::vector<std::pair<Role, Head>> Server::lacking(Feature feature) const {

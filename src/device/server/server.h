@@ -61,7 +61,8 @@ class Server {
 
   Endpoint endpoint() const;  // REQUIRES: start() has returned
 
-  // These two are safe from any thread.
+  // These three are safe from any thread.
+  void call_sweepers();
   void ring(std::optional<Head> head);  // sends kRung to that head's agent, or with no head to the managers
   ServerCounters counters() const;
   // Whether it has lately had more connections than it can keep. Safe from any thread.
