@@ -7,7 +7,17 @@
 - **Cost.** One more load and store in each round, for such a host. Other hosts are asked to move blocks for it, as they are for one that is cut off from a device for long.
 - **Test.** `src/daemons/manager/manager_test.cc`, `FiguresAlsoGoToTheHomeOfAHostThatLacksTheLatestDevice`. `OthersMoveOffTheDevicesOfAHostThatLacksOneWhileItsDemandIsSteady` in `water_level_test.cc` beside it, and `test_a_host_whose_file_lacks_a_device_gets_its_share` in `tests/room/test_fair_shares.py`.
 - **A fault of the first fix.** It asked every other host to move, so a cache whose file lacked the device too was emptied. A model that tested the fix found that. Only hosts that have every device, and are claiming, move now: `NobodyMovesForSuchAHostWhoCouldNotOrWouldNotClaimAgain`.
-- **Still open.** Beside an idle cache such a host stays at about 50 blocks of a share of 256, since that cache is not asked for blocks on the right device. A fix would direct its debt there, and ask for no more. `ExpectedToFailAnIdleHostPaysItsDebtWhereSuchAHostCanUseIt` shows it.
 
-A model that tested these fixes found two more cases. A cache under a quota that was asked to move fell from 300 blocks to 151 and stayed there, which 0.3.0 did not do. So no host with a quota is asked now, at the cost that
-the other host gets less, as `ExpectedToFailAHostWithAQuotaMovesForSuchAHost` shows. And of two hosts that both lack a device, the later gets nothing, since the pool does not seem full. That is **open**, with no fix tried: see `WaterLevelTest.ExpectedToFailTwoSuchHostsShareTheDeviceThatTheyHave`.
+Models that tested these fixes found three more cases. Each was then run on real processes, with two hosts on 2,048 blocks, of which the later host's file names 1,024.
+
+| The other host | Cause | Fix | The later host then held |
+|---|---|---|---|
+| Is an idle cache | It paid its debt on any device, and what came free out of reach seemed to cover the want | It pays on a device that the host has. Free blocks out of reach are no room, once the demand is steady or room is short | 996 after 2 s. It was 800 while debts were directed only under steady demand, since some had been paid by then |
+| Has a quota | Asked to move, it fell from 300 blocks to 151, since its parts stayed behind. So it was no longer asked | It moves a sixteenth at a time, and the managers move what is left of its quota to the lacked device | 1,024 after 8 s, while the other dipped from 800 to 762 |
+| Lacks the device too | The pool did not seem full | Hosts that lack the same devices share the others, once a demand among them is steady | 512 after 5 s |
+
+**A wrong guess.** Letting a host move only within its usual parts passed the unit test, and changed nothing on processes: a host at its quota has filled those, and the other stayed at 624.
+
+**Not covered.** Hosts that lack different devices are not weighed against each other.
+
+**Tests.** `AnIdleHostPaysItsDebtWhereSuchAHostCanUseIt`, `AHostWithAQuotaMovesForSuchAHost` and `TwoSuchHostsShareTheDeviceThatTheyHave` in `water_level_test.cc`, and `confined_host_test.cc`.

@@ -292,7 +292,10 @@ void WorkerCore::release_part(const Handle& handle, std::span<const PoolBlock> b
     handle->extras->gaps[index] = true;
     part.push_back(entry);
   }
-  if (!part.empty()) handle->released_in_part = true;
+  if (!part.empty()) {
+    handle->released_in_part = true;
+    room_.let_go(part.size());
+  }
   free_when_drained(handle, std::move(part), runtime_.now() + timeout, std::move(done));
 }
 

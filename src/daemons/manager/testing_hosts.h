@@ -8,10 +8,10 @@ namespace tenure::manager {
 
 class ManagedPool : public control::TestPool, private ManagerEnvironment {
  public:
-  ManagedPool(size_t devices, BlockCount each) {
+  ManagedPool(size_t devices, BlockCount each, const control::Policy& policy = {}) {
     while (rigs.size() < devices) add(each);
     ManagerEnvironment& environment = *this;
-    manager_.emplace(*this, ManagerOptions{.devices = sites}, environment, control::Policy());
+    manager_.emplace(*this, ManagerOptions{.devices = sites}, environment, policy);
   }
 
  private:
@@ -23,9 +23,11 @@ class ManagedPool : public control::TestPool, private ManagerEnvironment {
 // A worker and its program.
 class TestHost {
  public:
-  TestHost(control::TestPool& pool, uint16_t head)
+  // Its file names only the first so many `devices`.
+  TestHost(control::TestPool& pool, uint16_t head, size_t devices = kMaxDevices)
       : core(pool), pool_(pool), beating_(worker::keep_beating(pool, head)) {
-    for (device::Rig& rig : pool.rigs) agents_.push_back(rig.attach(head));
+    while (agents_.size() < std::min(devices, pool.rigs.size()))
+      agents_.push_back(pool.rigs[agents_.size()].attach(head));
     join();
   }
   // Another worker of that one's host.
