@@ -25,3 +25,4 @@ empty itself, so places that were left in vain also lengthen a pause for that si
 
 `tenure-sim --only-outages` has one worker fill the pool, and then stalls or restarts a device for 5 ms to 2 s. It bounds each insert's victims, and demands an answer through 400 ms.
 A first form demanded one through any outage. Five seeds of 300 were refused after 500 ms of a restart, as documented. The rules are not judged in the storm, where debts, drains and siblings all rightly cost victims, nor by the history check.
+With the insert's fixes taken out, and a ceiling that outlasts a stall, 92 of 300 seeds fail: most evict after the stall, and in three one insert ends 28 to 81 claims.
