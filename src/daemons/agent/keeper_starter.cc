@@ -10,6 +10,15 @@ namespace {
 
 constexpr Duration kDetachesWithin = 30s;
 
+// Returns what went wrong, if anything.
+std::string run_command(const std::filesystem::path& agent_socket) try {
+  if (start_keeper({cluster::own_executable(), "cache"}, agent_socket).wait_for(kDetachesWithin) == 0)
+    return "";
+  return "see " + keeper_file(agent_socket, "log").string();
+} catch (const std::system_error& error) {
+  return error.what();
+}
+
 }  // namespace
 
 void KeeperStarter::start() {
@@ -19,16 +28,15 @@ void KeeperStarter::start() {
 // Off the loop, since a slow disk must not hold up the beats.
 Task<> KeeperStarter::attempt() {
   has_failed_ = false;
-  Task<bool> starting = net::off_loop(loop_, [socket = agent_socket_] {
-    return start_keeper({cluster::own_executable(), "cache"}, socket).wait_for(kDetachesWithin) == 0;
-  });
+  Task<std::string> starting = net::off_loop(loop_, std::bind_front(run_command, agent_socket_));
+  std::string failure;
   try {
-    const bool has_started = co_await starting;
-    has_failed_ = !has_started;
-  } catch (const std::system_error& error) {
-    has_failed_ = true;
-    spdlog::warn("cannot start the cache's keeper: {}", error.what());
+    failure = co_await starting;
+  } catch (const std::system_error& no_thread) {
+    failure = no_thread.what();
   }
+  has_failed_ = !failure.empty();
+  if (has_failed_) spdlog::warn("cannot start the cache's keeper: {}", failure);
 }
 
 }  // namespace tenure::agent
