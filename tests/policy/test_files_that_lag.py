@@ -26,3 +26,10 @@ def test_replacements_get_a_file_with_edits_by_hand(start_rack, more):
     problems(rack)
     for name in "d0", "m0":
         assert (rack.folder_for(name) / "cluster.toml").read_text() == file.read_text()
+
+
+def test_health_names_a_device_that_admits_a_former_member(start_rack):
+    rack = start_rack()
+    with (rack.top / "d0/cluster.toml").open("a") as file:
+        file.write("share_cache = true\n")
+    wait_until(lambda: ("config-differs", "Device 0") in problems(rack))

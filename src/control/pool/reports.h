@@ -30,6 +30,8 @@ struct DeviceReport {
   // The connected parties that can use only 16 devices. Nothing, if the device itself is such a one.
   std::optional<std::set<std::pair<Role, Head>>> narrow;
   TrafficByHead traffic;
+  std::map<Head, uint32_t>
+      members;  // of the pool-wide cache, by its own cluster.toml: which holder of each head
 
   Duration managers_silence() const;  // since any of them was heard
 };

@@ -65,6 +65,7 @@ Pool::Pool(const PoolOptions& options)
                 [this](ByteView news, DeviceTime now) { return moves_.exchange(service_lane_, news, now); }},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }) {
+  service_.note_members(options.device.members);
   options.before_serving(*this);
   device_.tend_capacity(device_now());
   tender_ = std::jthread([this](const std::stop_token& stop) { tend_memory(stop); });

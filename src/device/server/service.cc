@@ -98,6 +98,11 @@ void Service::note_key(const Identity& who, bool under_next_root) {
   (under_next_root ? on_next_key_ : on_root_key_).emplace(who.role, who.head);
 }
 
+void Service::note_members(const device::CacheMembers& members) {
+  const MutexLock lock(mutex_);
+  members_ = members;
+}
+
 std::string Service::report(DeviceTime now) {
   using Json = nlohmann::json;
   Json notices = Json::array();
@@ -117,6 +122,7 @@ std::string Service::report(DeviceTime now) {
                        {"roots", options_.roots},
                        {"narrow", options_.narrow()},
                        {"traffic", options_.traffic()},
+                       {"members", members_},
                        {"on_root_key", on_root_key_},
                        {"on_next_key", on_next_key_},
                        {"notices", std::move(notices)}};

@@ -39,6 +39,8 @@ class Service {
 
   // Safe from any thread. That daemon has been admitted, for its beats or polls.
   void note_key(const Identity& who, bool under_next_root);
+  // Safe from any thread.
+  void note_members(const device::CacheMembers& members);
 
  private:
   struct Notice {
@@ -60,6 +62,7 @@ class Service {
   std::optional<DeviceTime> lost_at_;
 
   Mutex mutex_;
+  device::CacheMembers members_ ABSL_GUARDED_BY(mutex_);
   std::set<std::pair<Role, Head>> on_root_key_ ABSL_GUARDED_BY(mutex_);
   std::set<std::pair<Role, Head>> on_next_key_ ABSL_GUARDED_BY(mutex_);
 };
