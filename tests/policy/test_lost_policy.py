@@ -161,7 +161,9 @@ def test_a_ban_holds_when_the_first_manager_goes_back_to_before_the_pool_had_thr
         shutil.copytree(first.disk, backup / first.disk.relative_to(cluster.dir))
     (backup / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{file.read_text()}')
     (backup / "keys").symlink_to(cluster.dir / "keys")
-    file.write_text(three)
+    draft = file.with_suffix(".new")  # the first manager is starting, and would exit on an empty file
+    draft.write_text(three)
+    draft.replace(file)
     for manager in cluster.managers[1:]:
         manager.start()
     wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
