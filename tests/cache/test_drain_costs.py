@@ -142,16 +142,20 @@ def test_a_get_outlasts_any_number_of_moves(configure, open_cache):
 
 
 def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open_cache):
+    """The other is only one block above its share, so it is asked for no more once the command has ended."""
     cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
     with only_on_device_0(cluster):
-        fill(moving := open_cache(cluster), 4)
+        fill(moving := open_cache(cluster), 1)
     with keeper_paused(moving):
         cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
-        fill(other := open_cache(cluster, 1), 16)
+        rest = cluster.connect().claim(7, wait=True, timeout=30)
+        fill(other := open_cache(cluster, 1), 9)
         argv = [TENURE, "device", "drain", "0", "--dir", cluster.dir]
         drain = subprocess.Popen(
             argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=native_env()
         )
         assert any("still to go" in line for line in drain.stderr)
     said = sum(map(int, re.findall(r"Dropped (\d+)", drain.communicate()[0])))
-    assert other.stats().evictions and said == 20 - moving.stats().values - other.stats().values
+    # Only a stall of seconds makes both give theirs up.
+    assert 1 <= said <= 10 - moving.stats().values - other.stats().values
+    rest.release()

@@ -20,7 +20,6 @@ constexpr size_t kEvictionsGrowBy = 4;
 constexpr size_t kRoundsAtQuota = 32;
 constexpr Duration kLongestRefusal = 1s;
 constexpr Duration kTargetPatience = 1s;
-constexpr Duration kSurveyPatience = 250ms;  // for which the keeper serves nobody
 constexpr Duration kTryAgainAfter = 100ms;
 // What is left of a quota may be of no use, as when only full devices could have it.
 constexpr Duration kQuotaMovesWithin = 30s;
@@ -205,11 +204,10 @@ void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_sha
   reporter_.change([&](DrainReport& report) { report.by_devices.*cause += count; });
 }
 
-// A request does not say why the pool is short. A device's drain has made it smaller, so it is to blame.
+// A request does not say why the pool is short. A drain has made it smaller, and its command counts
+// only what is reported while it runs.
 void Relocation::note_shortage(std::span<const BlockId> given_up) {
-  const auto devices = library::GrantReader::await_survey(worker_, kSurveyPatience);
-  if (std::ranges::any_of(devices.drains | std::views::values, std::identity()))
-    report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
+  report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
 }
 
 // A few at first, since other hosts may yet make room for the rest.

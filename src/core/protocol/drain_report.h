@@ -18,7 +18,7 @@ struct DrainReport {
   uint32_t passed_on = 0;
   Dropped shared;
   uint64_t unshared = 0;
-  Dropped by_devices;  // in all of their drains, modulo 2^32
+  Dropped by_devices;  // in all of their drains and in shortages, modulo 2^32
 };
 
 inline constexpr uint64_t kDrainReportOffset = sizeof(SlotLabel::name) - sizeof(DrainReport);
