@@ -6,7 +6,7 @@ Found by a model that tested the real programs.
 
 **Cause.** `Agent::with_seated` resumes on an unlisted device only if a living worker has a seat there.
 
-**Fix.** [The same keeper](dead-workers-blocks-stay-under-an-early-address.md) runs on each unlisted device on which the agent has attached. It never attaches anew, and workers are not told of the device. Listing it for them would have kept a device whose addition was undone in their grants until the next boot.
+**Fix.** [The same keeper](dead-workers-blocks-stay-under-an-early-address.md) runs on each unlisted device on which the agent has attached. Workers are told of the device once that incarnation proves live. Telling them at once would have kept a device whose addition was undone in their grants until the next boot.
 
 **Cost.** After such an undoing, the agent dials the old address until its host reboots.
 

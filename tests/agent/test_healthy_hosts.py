@@ -108,6 +108,19 @@ def test_a_host_has_a_minute_to_follow_a_running_devices_new_address(configure):
         assert is_kept(claim)
 
 
+def test_a_manager_that_starts_with_a_devices_new_address_gets_the_hosts_their_grace(configure):
+    cluster = configure(transport="tcp")
+    file = OwnFile(cluster, 1)
+    cluster.managers[0] = cluster._daemon("manager-0", "manager", "--index", 0, None, None, file.dir)
+    cluster.start()
+    address = cluster.config["device"][0]["address"]
+    wait_until(lambda: any(address in saved.read_text() for saved in file.dir.rglob("servers.json")))
+    cluster.managers[0].stop()
+    file.update(text_of(cluster).replace(address, address.replace("127.0.0.1", "localhost")))
+    cluster.managers[0].start()
+    wait_until(lambda: cluster.host(0)["in_grace"])
+
+
 def test_a_worker_that_seldom_polls_keeps_its_claims_while_its_agent_is_stopped(tapped, tmp_path):
     program, library = tmp_path / "worker", [f"-L{BUILD}/lib", f"-Wl,-rpath,{BUILD}/lib", "-ltenure"]
     run("c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", *library, "-o", program, input=POLLING_WORKER)

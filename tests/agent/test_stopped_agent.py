@@ -1,5 +1,9 @@
 """A host whose agent is stopped."""
 
+import contextlib
+import os
+import signal
+
 import pytest
 
 from faults import paused
@@ -16,6 +20,34 @@ def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(
     dying.kill()
     wait_until(lambda: cluster.status()["owned"] == len(claims[1].blocks), timeout=1)
     assert "rejected: 0" in cluster.tenure("audit").stdout
+
+
+def test_the_workers_of_a_process_share_the_files_by_which_they_watch_others(configure):
+    cluster = configure().start()
+    workers = [cluster.connect(0) for _ in range(8)]
+    dying = cluster.spawn_worker(0)
+    dying.claim(5)
+    cluster.agents[0].stop()
+    dying.kill()
+    wait_until(lambda: cluster.status()["owned"] == 0)
+    files = []
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            files.append(os.readlink(f"/proc/self/fd/{number}"))
+    locks = [file for file in files if file.startswith(str(cluster.runtime)) and "/worker-" in file]
+    assert len(workers) <= len(locks) <= 2 * len(workers) + 1
+
+
+def test_a_dead_workers_child_does_not_put_off_a_shutdowns_fence(daemons):
+    parent = daemons.spawn_worker(0)
+    parent.claim(5)
+    child = parent.execute("import os, time\nresult = os.fork()\nif not result: time.sleep(60); os._exit(0)")
+    try:
+        assert daemons.agents[0].stop() == 0
+        parent.kill()
+        wait_until(lambda: daemons.status()["owned"] == 0, timeout=10)
+    finally:
+        os.kill(child, signal.SIGKILL)
 
 
 def test_a_shutdown_frees_in_10_s_all_but_what_is_on_offer(configure):

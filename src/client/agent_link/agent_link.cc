@@ -1,6 +1,7 @@
 #include "client/agent_link/agent_link.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "client/agent_link/life_lock.h"
@@ -18,6 +19,20 @@ constexpr Duration kRetry = 20ms;
 constexpr Duration kRetryIfRefused = 100ms;
 // The kernel drops a descriptor that this process has no room for.
 constexpr const char* kNoDescriptor = "this process has too many open files to take one from the agent";
+
+// Or a process with 32 workers would need a thousand descriptors to watch them.
+std::shared_ptr<Fd> shared_in_process(Fd file) {
+  struct stat status {};
+  checked(fstat(file.get(), &status), "cannot examine a worker's file");
+  const auto no_forks = UnforkedFd::hold_off_forks();
+  static auto& files =
+      *new std::map<std::pair<dev_t, ino_t>, std::weak_ptr<Fd>>;  // workers may run during exit
+  std::erase_if(files, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<Fd>& known = files[{status.st_dev, status.st_ino}];
+  std::shared_ptr<Fd> shared = known.lock();
+  if (!shared) known = shared = std::make_shared<Fd>(std::move(file));
+  return shared;
+}
 
 }  // namespace
 
@@ -89,17 +104,15 @@ void AgentLink::Parts::take_lock(Letter& letter) {
 }
 
 void AgentLink::Parts::watch_sibling(Letter& letter) const {
-  std::vector<Identity> seats;
-  for (const Json& seat : letter.fields.at("seats"))
-    seats.emplace_back(decode_tenancy(seat)).slot = letter.fields.at("slot");
   // A living worker gives up its lock too, if the next agent cannot find its file.
-  stand_in->watch(std::move(seats), [file = std::make_shared<Fd>(std::move(letter.passed))] {
-    try {
-      return !has_life_lock(*file) && !is_unlinked(*file);
-    } catch (const std::system_error&) {
-      return false;
-    }
-  });
+  stand_in->watch(letter.fields.at("slot"), letter.fields.at("seats"),
+                  [file = shared_in_process(std::move(letter.passed))] {
+                    try {
+                      return !has_life_lock(*file) && !is_unlinked(*file);
+                    } catch (const std::system_error&) {
+                      return false;
+                    }
+                  });
 }
 
 void AgentLink::Parts::receive() {

@@ -42,27 +42,24 @@ StandIn::Post& StandIn::post_at(size_t device) {
   return posts_.try_emplace(device, runtime_, tickets_.at(device)).first->second;
 }
 
-void StandIn::watch(std::vector<Identity> seats, std::function<bool()> is_dead) {
-  watches_.push_back(await_death(std::move(seats), std::move(is_dead)).in_background());
+void StandIn::watch(Slot slot, std::map<DeviceIndex, Epoch> seats, std::function<bool()> is_dead) {
+  watches_.push_back(await_death(slot, std::move(seats), std::move(is_dead)).in_background());
 }
 
-Task<> StandIn::await_death(std::vector<Identity> seats, std::function<bool()> is_dead) {
+Task<> StandIn::await_death(Slot slot, std::map<DeviceIndex, Epoch> seats, std::function<bool()> is_dead) {
   while (!is_dead()) co_await sleep(runtime_, kDeathLook);
-  for (const Identity& seat : seats) {
-    if (!tickets_.contains(raw(seat.device_index))) continue;
-    Post& post = post_at(raw(seat.device_index));
-    const Identity& own = post.channel.identity();
-    if (own.device == seat.device && own.incarnation == seat.incarnation)
-      post.freeing.push_back(free(post, seat).in_background());
+  for (const auto& [device, epoch] : seats) {
+    if (!tickets_.contains(raw(device))) continue;
+    Post& post = post_at(raw(device));
+    post.freeing.push_back(free(post, {.epoch = epoch, .slot = slot}).in_background());
   }
 }
 
-Task<> StandIn::free(Post& post, Identity seat) {
-  const SlotCommand fence{.epoch = seat.epoch, .slot = seat.slot};
+Task<> StandIn::free(Post& post, SlotCommand fence) {
   for (;;) {
     const Reply fenced = co_await post.channel.call(Op::kFenceSlot, bytes_of(fence));
     control::Swept swept{fenced.status};
-    if (fenced.ok()) swept = co_await control::sweep_slots(post.channel, post.layout, 1U << raw(seat.slot));
+    if (fenced.ok()) swept = co_await control::sweep_slots(post.channel, post.layout, 1U << raw(fence.slot));
     if (swept.status != Status::kBroken && swept.status != Status::kUnswept) co_return;
     co_await sleep(runtime_, kDeathLook);
   }

@@ -23,8 +23,9 @@ class StandIn {
 
   // REQUIRES: it is given every grant, since a ticket need not repeat its credential.
   void update(const Grant& grant);
-  // Until the next grant, fences and sweeps those tenancies of another worker as soon as it `is_dead`.
-  void watch(std::vector<Identity> seats, std::function<bool()> is_dead);
+  // Until the next grant, fences and sweeps those epochs of another worker, in the last grant's incarnations,
+  // as soon as it `is_dead`.
+  void watch(Slot slot, std::map<DeviceIndex, Epoch> seats, std::function<bool()> is_dead);
 
  private:
   // One link serves both duties, since a second would replace it.
@@ -39,8 +40,8 @@ class StandIn {
 
   Post& post_at(size_t device);
   Task<> beat(Post& post);
-  Task<> await_death(std::vector<Identity> seats, std::function<bool()> is_dead);
-  Task<> free(Post& post, Identity seat);
+  Task<> await_death(Slot slot, std::map<DeviceIndex, Epoch> seats, std::function<bool()> is_dead);
+  Task<> free(Post& post, SlotCommand fence);
 
   Runtime& runtime_;
   std::map<size_t, Ticket> tickets_;  // by device: the last that had a credential

@@ -1,6 +1,8 @@
 #include "core/base/unforked_fd.h"
 
+#include <fcntl.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -10,6 +12,7 @@ namespace {
 struct KeptFiles {
   std::mutex mutex;
   std::set<Fd*> files;
+  std::set<int> numbers;
 };
 
 // Never destroyed, since a worker may be closed during exit.
@@ -20,6 +23,10 @@ KeptFiles& all() {
 
 void close_in_child() {
   for (Fd* file : all().files) *file = Fd();
+  if (!all().numbers.empty()) {
+    const Fd useless(open("/", O_PATH | O_CLOEXEC));
+    for (const int number : all().numbers) dup3(useless.get(), number, O_CLOEXEC);
+  }
   all().mutex.unlock();
 }
 
@@ -37,6 +44,16 @@ UnforkedFd::~UnforkedFd() {
   const auto held = hold_off_forks();
   all().files.erase(&fd_);
   fd_ = Fd();
+}
+
+Unforked::Unforked(const Fd& fd) : number_(fd.get()) {
+  const auto held = UnforkedFd::hold_off_forks();
+  all().numbers.insert(number_);
+}
+
+Unforked::~Unforked() {
+  const auto held = UnforkedFd::hold_off_forks();
+  all().numbers.erase(number_);
 }
 
 std::unique_lock<std::mutex> UnforkedFd::hold_off_forks() { return std::unique_lock(all().mutex); }

@@ -24,4 +24,17 @@ class UnforkedFd {
   Fd fd_;
 };
 
+// The same for a descriptor that something else owns, and that must outlive this. In a child, its number then
+// stands for a file of no use.
+class Unforked {
+ public:
+  explicit Unforked(const Fd& fd);
+  Unforked(const Unforked&) = delete;
+  Unforked& operator=(const Unforked&) = delete;
+  ~Unforked();
+
+ private:
+  const int number_;
+};
+
 }  // namespace tenure

@@ -36,8 +36,8 @@ const State& Agent::state() const { return context_->state; }
 std::vector<Status> Agent::standings() const {
   std::vector<Status> standings;
   for (const auto& device : devices_) {
-    const bool heard = device->keeper() != nullptr && device->keeper()->is_heard() && !device->is_astray();
-    standings.push_back(!heard && device->obstacle() == Status::kOk ? Status::kBroken : device->obstacle());
+    standings.push_back(!device->is_heard() && device->obstacle() == Status::kOk ? Status::kBroken
+                                                                                 : device->obstacle());
   }
   return standings;
 }
@@ -77,6 +77,21 @@ std::vector<control::Site> Agent::with_seated(std::vector<control::Site> devices
   }
   devices.resize(needed);
   return devices;
+}
+
+// Others can give blocks to the host wherever its incarnation lives, so its workers must be told of the
+// device.
+void Agent::take_on_unlisted() {
+  size_t needed = 0;
+  for (const auto& [index, device] : unlisted_) {
+    if (device->keeper() != nullptr) needed = index + 1;
+  }
+  for (size_t index = devices_.size(); index < needed; ++index) {
+    const std::optional<control::Site> site = context_->state.attachments[DeviceIndex{} + index].site;
+    if (!site) return;
+    devices_.emplace_back();
+    follow(index, *site);
+  }
 }
 
 std::vector<control::Site> Agent::sites() const {
@@ -124,9 +139,11 @@ void Agent::follow(size_t index, control::Site site) {
   } else if (device && !site.removed && device->site().endpoint == site.endpoint) {
     return;
   }
-  unlisted_.erase(index);
-  device.reset();  // its successor resumes the incarnation
-  device = std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), std::move(site));
+  if (auto unlisted = unlisted_.extract(index)) device = std::move(unlisted.mapped());
+  std::unique_ptr<IncarnationKeeper> keeper = device ? device->retire() : nullptr;
+  device.reset();
+  device = std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), std::move(site),
+                                         std::move(keeper));
   context_->grants_due.notify();
 }
 
@@ -219,6 +236,7 @@ Task<> Agent::watch_workers() {
       if (context_->removed[index]) follow(index, devices_[index]->site());
     }
     std::erase_if(unlisted_, [this](const auto& entry) -> bool { return context_->removed[entry.first]; });
+    take_on_unlisted();
     co_await sleep(context_->runtime, until_tick(kBeatInterval));
   }
 }
@@ -262,10 +280,7 @@ Task<> Agent::stop() {
     const Duration grace = state().members.empty() ? kTokenGrace : can_all_stand_in() ? kGraceStep : kGrace;
     waits = false;
     for (size_t index = 0; index < devices_.size(); ++index) {
-      const auto& device = devices_[index];
-      const bool told = device->keeper() != nullptr
-                            ? device->keeper()->seek_grace(grace)
-                            : device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
+      const bool told = devices_[index]->seek_grace(grace);
       const bool matters = !can_all_stand_in() || state().attachments.at(DeviceIndex{} + index).served;
       waits |= !told && runtime.now() < called + (matters ? kGrace : kQuickStop);
     }

@@ -93,6 +93,7 @@ class Agent {
   void follow(size_t index, control::Site site);
   std::vector<control::Site> with_seated(std::vector<control::Site> devices) const;
   std::vector<IncarnationKeeper*> keepers() const;
+  void take_on_unlisted();
   void members_changed();
   bool is_clean(Slot slot) const;
   bool is_cleaning_up() const;
@@ -103,7 +104,8 @@ class Agent {
 
   std::unique_ptr<AgentContext> context_;
   std::vector<std::unique_ptr<DeviceAgent>> devices_;
-  // Those on which it has attached, but that neither the list nor a worker has. Hand-overs may wait there.
+  // Those on which it has attached, but that neither the list nor a worker has. Each stays here until its
+  // incarnation proves to be live.
   std::map<size_t, std::unique_ptr<DeviceAgent>> unlisted_;
   std::map<Use, Grant> sent_;
   size_t listed_ = 0;      // of the devices

@@ -415,9 +415,35 @@ TEST_F(AgentTest, KeepsItsIncarnationOnADeviceThatNeitherTheListNorAWorkerHas) {
   host.start();
   EXPECT_TRUE(beats_on(second));
   host.join(1);
+  EXPECT_TRUE(host.ticket(1, 1).credential);
+  EXPECT_EQ(host.agent->mislisted(), DeviceIndex{1});
   host.agent->extend(both, 1);
   pool.pass(1s);
   EXPECT_EQ(host.ticket(1, 1).credential.value().identity.incarnation, Incarnation{1});
+}
+
+TEST_F(AgentTest, NeitherBlamesItsListNorWaitsOnceTheOldAddressIsDead) {
+  host.join(1);
+  pool.add(1100);
+  pool.wipe(1);
+  host.agent->extend(std::span(pool.sites).last(1), 1);
+  pool.pass(1s);
+  pool.down[0] = true;
+  pool.pass(4s);
+  EXPECT_EQ(host.agent->mislisted(), std::nullopt);
+  const Instant began = pool.now();
+  pool.run(host.agent->stop());
+  EXPECT_LT(pool.now() - began, 1s);
+}
+
+TEST_F(AgentTest, MissesNoBeatOnASlowPathWhenItsListHasAWrongAddress) {
+  host.join(1);
+  pool.add(1100);
+  pool.down[1] = true;
+  pool.round_trip = 700ms;
+  pool.pass(5s);
+  host.agent->extend(std::span(pool.sites).last(1), 1);
+  for (int look = 0; look < 10; ++look) EXPECT_TRUE(beats_on(rig));
 }
 
 TEST_F(AgentTest, ForgetsADeviceThatNeverRanOnceTheListLacksIt) {

@@ -202,14 +202,11 @@ void Daemon::ping(Use use) {
 
 void Daemon::introduce_workers() {
   for (const auto& [slot, member] : agent_.state().members) {
-    Json seats = Json::array();
+    std::map<DeviceIndex, Epoch> seats;
     for (const auto& [device, attachment] : agent_.state().attachments) {
       const auto seat = attachment.seats.find(slot);
-      if (seat == attachment.seats.end() || seat->second.use != member.use) continue;
-      seats.push_back(encode_tenancy({.device = attachment.device,
-                                      .incarnation = attachment.incarnation,
-                                      .epoch = seat->second.epoch,
-                                      .device_index = device}));
+      if (seat != attachment.seats.end() && seat->second.use == member.use)
+        seats[device] = seat->second.epoch;
     }
     for (const Peer& peer : peers_) {
       if (peer.joined && peer.watches_siblings && peer.use != member.use)

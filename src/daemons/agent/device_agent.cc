@@ -50,13 +50,15 @@ Task<Answer> load_either_way(Channel& patient, Channel& hasty, std::span<const R
 
 }  // namespace
 
-DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site)
+DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site,
+                         std::unique_ptr<IncarnationKeeper> keeper)
     : context_(context), index_(index), site_(std::move(site)), layout_(site_.blocks) {
   std::optional<control::Site>& last_site = context_.state.attachments[index_].site;
   if (!last_site || site_.removed) last_site = site_;
   if (site_.removed) {
     obstacle_ = Status::kRemoved;
   } else {
+    keeper_ = std::move(keeper);
     task_ = run().in_background();
   }
 }
@@ -67,6 +69,17 @@ DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index)
       site_(context.state.attachments.at(index).site.value_or(control::Site())),
       layout_(site_.blocks),
       at_last_site_(keep_at(site_, context.state.attachments.at(index)).in_background()) {}
+
+std::unique_ptr<IncarnationKeeper> DeviceAgent::retire() {
+  task_ = {};
+  at_last_site_ = {};
+  return std::move(keeper_);
+}
+
+bool DeviceAgent::seek_grace(Duration length) {
+  if (keeper_ && keeper_->seek_grace(length)) return true;
+  return obstacle_ != Status::kOk && obstacle_ != Status::kBroken && !is_astray();
+}
 
 Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) const {
   return {{.device = device,
@@ -84,7 +97,7 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
     return {.first_block = site_.first_block, .blocks = site_.blocks, .removed = true};
   Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
   ticket.trouble = trouble_;
-  if (!keeper_ || is_astray()) {
+  if (!keeper_ || keeps_elsewhere()) {
     // The new address may be a mistake, and a worker that met other memory there would give up its claims.
     const std::optional<control::Site>& last = context_.state.attachments.at(index_).site;
     if (last &&
@@ -136,10 +149,13 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
   Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kAgentPatience);
   Channel hasty(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kBeatPatience);
   for (Channel* channel : {&patient, &hasty}) channel->keep(context_.milestones.at(raw(index_)));
-  if (const Attachment& last = context_.state.attachments.at(index_);
-      last.served && last.site && last.site->tcp() != site_.tcp()) {
+  const Attachment& last = context_.state.attachments.at(index_);
+  if (keeper_) {
+    at_last_site_ = keep_on().in_background();
+  } else if (last.served && last.site && last.site->tcp() != site_.tcp()) {
     at_last_site_ = keep_at(*last.site, last).in_background();
-  } else if (last.nonce != 0 && !has_attached_) {
+  }
+  if (last.nonce != 0 && !has_attached_) {
     // Its silence is being counted, so it has no time to go through the device's line twice.
     commands_for(last.device, last.incarnation).connect();
   }
@@ -175,6 +191,10 @@ Task<> DeviceAgent::keep_at(control::Site site, Attachment attachment) {
   const auto record = read_as<HeadRecord>(reply.payload);
   if (!is_ours(record, attachment)) co_return;
   keeper_ = std::make_unique<IncarnationKeeper>(context_, site, std::move(commands), record, true);
+  co_await keep_on();
+}
+
+Task<> DeviceAgent::keep_on() {
   co_await keeper_->beat();
   keeper_.reset();
 }

@@ -8,7 +8,9 @@ namespace tenure::agent {
 
 class DeviceAgent {
  public:
-  DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site);
+  // `keeper`, its predecessor's, works on until the device has answered at `site`.
+  DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site,
+              std::unique_ptr<IncarnationKeeper> keeper);
   // For a device that the list lacks: it only keeps the incarnation that it has there.
   DeviceAgent(AgentContext& context, DeviceIndex index);
   ~DeviceAgent() { context_.rivals.erase(index_); }
@@ -19,7 +21,12 @@ class DeviceAgent {
   IncarnationKeeper* keeper() const { return keeper_.get(); }
   Status obstacle() const { return obstacle_; }
   // Whether it beats where the device last was, because the device does not answer at site().
-  bool is_astray() const { return keeper_ && keeper_->site() != site_; }
+  bool is_astray() const { return keeps_elsewhere() && obstacle_ != Status::kOk && keeper_->is_heard(); }
+  bool is_heard() const { return keeper_ && !keeps_elsewhere() && keeper_->is_heard(); }
+  // Asks for that much grace. Returns whether the device has answered, or has no incarnation to give it to.
+  bool seek_grace(Duration length);
+  // Nothing but destruction may follow.
+  std::unique_ptr<IncarnationKeeper> retire();
 
  private:
   struct Look {
@@ -31,6 +38,8 @@ class DeviceAgent {
   Task<> run();
   Task<Look> attach();
   Task<> keep_at(control::Site site, Attachment attachment);
+  Task<> keep_on();
+  bool keeps_elsewhere() const { return keeper_ && keeper_->site() != site_; }
   void leave_last_site();
   Task<Look> try_to_attach(Channel& patient, Channel& hasty);
   Channel& commands_for(DeviceId device, Incarnation incarnation);

@@ -30,7 +30,6 @@ class ManagerEnvironment {
   virtual void report(const std::string& /*event*/) {}
 
   KnownServers servers;  // the manager keeps these up to date, and they should outlive it
-  std::array<ServerName, kMaxDevices> reached_as{};  // likewise, but only in this process
 };
 
 class DeviceManager;

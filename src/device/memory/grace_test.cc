@@ -115,9 +115,22 @@ class StoppedAgent : public testing::Test {
 };
 
 TEST_F(StoppedAgent, HasItsWholeGraceIfASilentWorkerIsStillConnected) {
-  EXPECT_FALSE(is_fenced_after(kGraceStep));
-  EXPECT_EQ(rig.record(0).grace_until, kStart + kGrace);
+  for (Duration silence = 1s; silence < kGrace; silence += 1s) EXPECT_FALSE(is_fenced_after(silence));
   EXPECT_TRUE(is_fenced_after(kGrace));
+}
+
+TEST_F(StoppedAgent, LosesTheRestOfItOnceThatWorkerHangsUp) {
+  EXPECT_FALSE(is_fenced_after(kGraceStep));
+  is_connected = false;
+  EXPECT_TRUE(is_fenced_after(2 * kGraceStep));
+}
+
+TEST_F(StoppedAgent, MayFenceThatWorkerIfItComesBackWithAnOlderRunFolder) {
+  EXPECT_FALSE(is_fenced_after(kGraceStep));
+  Client successor = rig.newcomer(0);
+  successor.now = kStart + kGraceStep;
+  EXPECT_EQ(successor.command(Op::kFence, Fence{Incarnation{1}, 0, Head{0}, FenceCause::kSilence}),
+            Status::kOk);
 }
 
 TEST_F(StoppedAgent, HasNoMoreThanItAskedForIfItsWorkersHaveHungUp) {

@@ -156,11 +156,8 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
     note(call, entry, Status::kMismatch);
     return Status::kOk;
   }
-  const bool is_silent = get(record.beat) == command.beat && get(record.grace_until) <= call.now &&
-                         !gate_.may_have_shut_out(call.now);
   if (command.incarnation != tenancy.number() ||
-      (command.cause == FenceCause::kSilence &&
-       (!is_silent || spares_paused_workers(command.head, call.now)))) {
+      (command.cause == FenceCause::kSilence && !is_silent(call, command))) {
     return note(call, entry, Status::kMismatch);
   }
   const Identity agent{.key_generation = get(memory_.tokens(command.head).first_key), .head = command.head};
@@ -172,8 +169,18 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   return Status::kOk;
 }
 
+bool Mailbox::is_silent(const Call& call, const Fence& command) {
+  const HeadRecord& record = memory_.head(command.head);
+  if (get(record.beat) != command.beat || gate_.may_have_shut_out(call.now)) return false;
+  const DeviceTime grace = get(record.grace_until);
+  // Workers stop beating for an agent that has come back and cannot resume, so that it can fence them.
+  if (!call.caller.is_manager()) return grace <= call.now || grace == spared_until_[raw(command.head)];
+  return grace <= call.now && !spares_paused_workers(command.head, call.now);
+}
+
 // The workers of a stopped agent fall silent if they are paused, too. But only the dead have hung up, so the
-// others get the whole grace. So do those that may have been paused since an earlier server had their links.
+// others get the whole grace, a step at a time. So do those that may have been paused since an earlier server
+// had their links.
 bool Mailbox::spares_paused_workers(Head head, DeviceTime now) {
   const Address address = memory_.layout().heads.at(raw(head));
   HeadRecord seen;
@@ -183,7 +190,8 @@ bool Mailbox::spares_paused_workers(Head head, DeviceTime now) {
       has_worker_(head, seen.tenancy.number()) || (seen.heard_at < started_ && seen.owned > 0);
   const std::lock_guard lock(control_.lock_of(address + offsetof(HeadRecord, grace_until)));
   DeviceTime& until = memory_.head(head).grace_until;
-  if (may_live && get(until) == seen.grace_until) put(until, seen.heard_at + kGrace);
+  if (may_live && get(until) == seen.grace_until)
+    put(until, spared_until_[raw(head)] = std::min(now + kGraceStep, seen.heard_at + kGrace));
   return may_live;
 }
 

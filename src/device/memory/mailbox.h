@@ -32,6 +32,7 @@ class Mailbox {
   Status obstacle_to_attach(const Identity& agent) const;
   bool must_await_sweep(Head head, DeviceTime now);
   Status fence(const Call& call, const Fence& command);
+  bool is_silent(const Call& call, const Fence& command);
   bool spares_paused_workers(Head head, DeviceTime now);
   void fence_head(Call call, Head head, FenceCause cause);
   void note_losses(const Call& call, Head head);
@@ -61,6 +62,7 @@ class Mailbox {
   Clock clock_;
   HasWorker has_worker_;
   const DeviceTime started_;
+  SparseArray<DeviceTime> spared_until_{kMaxHeads};  // the last grace that it gave paused workers
   SparseArray<SpinLock> heads_{kMaxHeads};
 };
 

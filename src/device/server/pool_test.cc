@@ -13,7 +13,8 @@ INSTANTIATE_TEST_SUITE_P(, PoolTest, testing::ValuesIn(kVias), testing::PrintToS
 TEST_P(PoolTest, FinishesAnOverdueSweepForAManagerThatOnlyPolls) {
   ASSERT_EQ(fence(), Status::kOk);
   const Range count{kLayout.heads.at(raw(kHead)) + offsetof(HeadRecord, stale), sizeof(BlockCount)};
-  EXPECT_TRUE(poll_until(30s, 100ms, [&] { return read_as<BlockCount>(call(*manager_, Op::kLoad, count).payload) == 0; }));
+  EXPECT_TRUE(poll_until(
+      30s, 100ms, [&] { return read_as<BlockCount>(call(*manager_, Op::kLoad, count).payload) == 0; }));
 }
 
 TEST_P(PoolTest, AHalfSentStoreDoesNotHoldUpItsFenceAndIsThenRejected) {
