@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from harness import TENURE, native_env, wait_until, watch
+from faults import paused
+from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import log_of, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing
 from values import KIB, value_of
@@ -102,3 +103,45 @@ def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configu
     cluster.agents[0].start()
     cluster.tenure("device", "drain", 0)
     wait_until(lambda: cache.get("key") == VALUE)  # once this user has heard too
+
+
+def test_a_stall_just_after_a_hosts_drain_evicts_nothing(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    cache, hasty = open_cache(cluster), open_cache(cluster, timeout=2)
+    assert cache.set("first", VALUE)
+    cluster.tenure("host", "drain", 0)
+    assert not cache.set("refused", VALUE)
+    cluster.tenure("quota", 0, "none")
+    wait_until(lambda: cache.set("key", VALUE))
+    with paused(cluster.devices[0]):
+        assert not hasty.set("large", bytes(BLOCK))
+    wait_until(lambda: cache.get("key") == VALUE)
+
+
+@pytest.mark.release_only
+def test_an_heir_stores_what_it_has_in_hand_when_the_drain_is_called_off(configure, open_cache):
+    cluster = configure(hosts=3, size="24MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+        values = {key: value_of(key, BLOCK) for key in "abcd"}
+        assert all(leaver.set_many(values))
+        with cluster.connect(2).claim(8, wait=True, timeout=30):
+            store = tap.trap("worker", "store", head=1, least=20 * KIB)
+            cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+            store.wait()
+            cluster.tenure("quota", 0, "none")
+        wait_until(lambda: leaver.set("probe", b"value"))
+        store.let_go()
+        wait_until(lambda: heir.get_many(values) == [*values.values()], 60)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="an empty keeper leaves no trace on the devices", raises=pytest.fail.Exception)
+def test_a_drain_waits_for_an_empty_heir_that_is_between_two_keepers(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    assert open_cache(cluster, shared=True).set("key", VALUE)
+    stop_keeper(open_cache(cluster, 1, shared=True))()
+    wait_until(lambda: not cluster.host(1)["workers"])
+    if cluster.json("host", "drain", 0, "--wait", "3m")["cache"]["dropped_without_room"]:
+        pytest.fail("it took an heir that was out of reach for none")

@@ -122,7 +122,8 @@ class Heir::Intake {
     KeeperLink keeper(heir_.agent_socket_);
     for (size_t at = 0; const size_t place : places) {
       const Sought& got = sought[at];
-      Fetched fetched{std::move(buffers[at++]), got.size, got.digest};
+      Fetched fetched{std::move(buffers[at++]), got.size, got.digest, offer_.values[place].space,
+                      last_use(place)};
       const auto held = estate_.in_hand.find(got.asked.hash);
       const bool is_in_hand = held != estate_.in_hand.end() && held->second.size == offer_.values[place].size;
       if (!is_in_hand && got.finding != Finding::kEnclosed) continue;
@@ -246,8 +247,7 @@ Heir::Estate& Heir::estate_for(const Offer& offer) {
   const uint32_t bequest = bequest_of(offer.letter.ticket);
   const auto [found, is_new] = estates_.try_emplace(offer.holder());
   Estate& estate = found->second;
-  if (is_new || estate.bequest != bequest)
-    estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
+  if (is_new) estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
   estate.began = std::min(estate.began, offer.came_at - offer.terms.elapsed());
   estate.silent_for = 0s;
   return estate;
@@ -286,18 +286,41 @@ void Heir::decline(Lines& lines, size_t device, const Delivery& letter, ByteView
   send_receipt(lines, device, letter, bytes_of_all(all));
 }
 
-void Heir::answer(const Offer& offer, const Interrupted& interrupted) {
+// Its holder will not offer again what is in hand, and has freed the room for it.
+void Heir::close_estate(Head holder, Lines& lines) {
+  const Estate& estate = estates_.at(holder);
+  std::vector<Offer> offers;
+  for (const auto& [hash, value] : estate.in_hand) {
+    if (offers.empty() || offers.back().values.size() == kMostAsked) {
+      offers.push_back({.letter = {.ticket = uint64_t{estate.bequest} << 32, .from = {holder}},
+                        .terms = {0s, Resort::kNone}});
+    }
+    offers.back().values.push_back({hash, value.space, value.size, estate.began - value.used});
+  }
+  for (const Offer& offer : offers) Intake(*this, lines, offer).run();
+  index_.header().evictions += estate.in_hand.size();
+  estates_.erase(holder);
+}
+
+void Heir::with_lines(Head holder, const Interrupted& interrupted, const std::function<void(Lines&)>& work) {
   try {
     const Switchboard::Borrowed lines = board_.borrow(worker_, interrupted);
     lines->begin({kPatience, kTimeout, interrupted});
-    if (offer.terms.resort() == Resort::kAccount) {
-      send_receipt(*lines, offer.device, offer.letter, bytes_of(count_evicted(estate_for(offer))));
-    } else if (lines->prompt().any()) {
-      send_receipt(*lines, offer.device, offer.letter, bytes_of_all(Intake(*this, *lines, offer).run()));
-    }
+    if (lines->prompt().any()) work(*lines);
   } catch (const std::exception& error) {
-    spdlog::warn("cannot take over head {}'s values: {}", raw(offer.holder()), error.what());
+    spdlog::warn("cannot take over head {}'s values: {}", raw(holder), error.what());
   }
+}
+
+void Heir::answer(const Offer& offer, Lines& lines) {
+  const auto earlier = estates_.find(offer.holder());
+  if (earlier != estates_.end() && earlier->second.bequest != bequest_of(offer.letter.ticket))
+    close_estate(offer.holder(), lines);
+  if (offer.terms.resort() != Resort::kAccount)
+    return send_receipt(lines, offer.device, offer.letter, bytes_of_all(Intake(*this, lines, offer).run()));
+  Estate& estate = estate_for(offer);
+  estate.in_hand.clear();  // the holder has counted those as dropped
+  send_receipt(lines, offer.device, offer.letter, bytes_of(count_evicted(estate)));
 }
 
 void Heir::run(const std::stop_token& stop) {
@@ -309,6 +332,10 @@ void Heir::run(const std::stop_token& stop) {
     return !offers_.empty();
   };
   for (Instant looked_at = Instant::clock::now(); !interrupted();) {
+    const auto ended = std::ranges::find_if(
+        estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
+    if (ended != estates_.end())
+      with_lines(ended->first, interrupted, std::bind_front(&Heir::close_estate, this, ended->first));
     // This process's own pauses do not count.
     const Instant now = Instant::clock::now();
     const Duration passed = std::min(now - std::exchange(looked_at, now), kPatience);
@@ -317,14 +344,14 @@ void Heir::run(const std::stop_token& stop) {
       estate.silent_for =
           std::ranges::count(offers_, holder, &Offer::holder) > 0 ? 0s : estate.silent_for + passed;
     }
-    std::erase_if(estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
     if (!(estates_.empty() ? offered_.wait(lock, stop, has_work)
                            : offered_.wait_for(lock, stop, kPatience, has_work)))
       continue;
     const Offer offer = std::move(offers_.front());
     offers_.pop_front();
     lock.unlock();
-    if (!interrupted()) answer(offer, interrupted);
+    if (interrupted()) return;
+    with_lines(offer.holder(), interrupted, [&](Lines& lines) { answer(offer, lines); });
   }
 }
 

@@ -36,6 +36,8 @@ class Heir {
     std::unique_ptr<std::byte[]> bytes;  // NOLINT(*-avoid-c-arrays)
     uint64_t size = 0;
     uint64_t digest = 0;
+    NamespaceId space{};
+    Instant used{};
   };
   // What it has of one bequest.
   struct Estate {
@@ -51,7 +53,9 @@ class Heir {
 
   Estate& estate_for(const Offer& offer);
   uint32_t count_evicted(Estate& estate) const;
-  void answer(const Offer& offer, const Interrupted& interrupted);
+  void close_estate(Head holder, Lines& lines);
+  void with_lines(Head holder, const Interrupted& interrupted, const std::function<void(Lines&)>& work);
+  void answer(const Offer& offer, Lines& lines);
   void run(const std::stop_token& stop);
 
   const std::filesystem::path agent_socket_;
