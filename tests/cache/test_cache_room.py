@@ -1,14 +1,28 @@
 """The keeper wipes deleted values, has no more room made than it needs, and says why a set got none."""
 
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import BLOCK, wait_until, watch
-from keepers import first_block
+from keepers import first_block, keeper_paused
 
 
 def test_a_deleted_value_cannot_be_loaded_by_its_address_for_long(one_cluster, open_cache):
     cache, worker = open_cache(one_cluster), one_cluster.connect(0)
     assert cache.set("deleted", b"a secret") and cache.set("kept", b"value") and cache.delete("deleted")
+    wait_until(lambda: b"a secret" not in worker.load(first_block(one_cluster) * BLOCK, BLOCK))
+    assert cache.get("kept") == b"value"
+
+
+def test_the_next_keeper_wipes_what_the_last_had_no_time_for(one_cluster, open_cache):
+    cache, worker = open_cache(one_cluster), one_cluster.connect(0)
+    assert cache.set("deleted", b"a secret" * 200_000) and cache.set("kept", b"value")
+    keeper = cache.stats().keeper_pid
+    with keeper_paused(cache):
+        assert cache.delete("deleted")
+        os.kill(keeper, signal.SIGTERM)
+    wait_until(lambda: (stats := cache.stats()) and stats.keeper_pid != keeper)
     wait_until(lambda: b"a secret" not in worker.load(first_block(one_cluster) * BLOCK, BLOCK))
     assert cache.get("kept") == b"value"
 

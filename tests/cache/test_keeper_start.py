@@ -1,13 +1,14 @@
 """The agent starts a keeper for the first user. Where it cannot, that user does."""
 
 import os
+import resource
 import shutil
 import sys
 from pathlib import Path
 
 import pytest
 
-from harness import BUILD, TENURE, run
+from harness import BUILD, TENURE, run, wait_until
 from releases import PREVIOUS, build
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -51,3 +52,11 @@ def test_the_user_starts_a_keeper_beside_an_agent_of_the_last_release(configure,
     cluster = configure(hosts=1)
     cluster.agents[0].argv[0] = build(PREVIOUS) / "bin" / "tenure"
     assert open_cache(cluster.start()).set("key", b"value")
+
+
+@pytest.mark.release_only  # sanitizers need more address space
+def test_the_user_starts_a_keeper_that_cannot_run_under_the_agents_limits(configure, open_cache):
+    cluster = configure(hosts=1).start()
+    resource.prlimit(cluster.agents[0].pid, resource.RLIMIT_AS, (1300 << 20, 1300 << 20))
+    cache = open_cache(cluster)
+    wait_until(lambda: cache.set("key", b"value"))

@@ -131,3 +131,13 @@ def test_an_open_that_no_device_has_answered_makes_the_keeper_listen(configure, 
     with paused(cluster.devices[0]):
         open_cache(cluster, shared=True, timeout=1)
     wait_until(lambda: has_lender(keeper))
+
+
+def test_a_former_members_next_keeper_is_not_rejected(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    stop_keeper(open_cache(cluster, shared=True))()
+    with first_host_no_member(cluster):
+        cluster.devices[0].restart()
+        open_cache(cluster)
+        wait_until(lambda: "no member" in (cluster.runtime / "host-0.cache.log").read_text())
+        assert not watch(lambda: rejected_listens(cluster), 1)

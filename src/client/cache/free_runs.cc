@@ -63,6 +63,12 @@ std::optional<Era> FreeRuns::roomiest() const {
   return most == open_.end() ? std::nullopt : std::optional(most->first);
 }
 
+bool FreeRuns::is_free(ValuePiece piece) const {
+  const auto after = lengths_.upper_bound(piece.place());
+  return after != lengths_.begin() &&
+         piece.place() + piece.length() <= std::prev(after)->first + std::prev(after)->second;
+}
+
 void FreeRuns::occupy(ValuePiece piece) {
   const auto after = lengths_.upper_bound(piece.place());
   expect_sound(after != lengths_.begin());

@@ -36,6 +36,7 @@ class FreeRuns {
   uint64_t spoiled_bytes() const { return spoiled_bytes_; }  // likewise
   uint64_t free_on(Era era) const;
   std::optional<Era> roomiest() const;  // nothing if no byte is free
+  bool is_free(ValuePiece piece) const;
   bool is_spoiled(BlockId block) const { return blocks_.at(raw(block)).spoiled > 0; }
   // Those whose bytes are all free or spoiled.
   const absl::btree_set<BlockId>& empty_blocks() const { return empty_; }

@@ -112,6 +112,7 @@ class Keeper {
         lender_(agent_socket, worker, *index_, store_.loans()),
         upkeep_(loop_, worker, *index_, holder_, store_, lender_) {
     read_sharing_file();
+    read_unwiped();
     spdlog::info("serving head {} at {}, with {} values", worker.head(), socket_path().string(),
                  store_.values());
   }
@@ -126,7 +127,7 @@ class Keeper {
     const WatchedFile socket_file(socket_path());
     bool removed = false;
     {
-      if (is_enrolled_) lender_.start();
+      if (is_enrolled_) lender_.start(!store_.has_shared_values());
       Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_, lender_);
       bool stopped = false;
       const Fd signals = net::stop_signal_fd();
@@ -159,6 +160,7 @@ class Keeper {
     index_->header().can_share = 0;
     store_.close();
     if (!removed && shares) write_sharing_file(record_epochs(*index_, store_));
+    if (!removed && store_.values() > 0) write_unwiped();
     if (!removed && store_.values() > 0 && holder_.hand_over()) return;
     index_->retire();
     index_file_.remove();
@@ -183,12 +185,33 @@ class Keeper {
   void write_sharing_file(ByteView epochs) {
     has_sharing_file_ = true;
     try {
-      unlink(sharing_path().c_str());  // it may be another user's
-      write_all(open_file(sharing_path(), O_WRONLY | O_CREAT | O_EXCL), text_of(epochs), sharing_path());
-      share_if_own(agent_socket_, sharing_path());
+      leave_to_next(sharing_path(), epochs);
     } catch (const std::system_error& error) {
       spdlog::warn("the next keeper may not know that this host shares its cache: {}", error.what());
     }
+  }
+
+  Path unwiped_path() const { return keeper_file(agent_socket_, "unwiped"); }
+
+  void read_unwiped() try {
+    if (!is_regular_file(unwiped_path())) return;
+    store_.adopt_unwiped(read_all<ValuePiece>(bytes_of_all(read_file(unwiped_path()))));
+    remove(unwiped_path());
+  } catch (const std::system_error& error) {
+    spdlog::warn("some deleted values may not be wiped: {}", error.what());
+  }
+
+  void write_unwiped() const try {
+    const std::vector<ValuePiece> pieces = store_.unwiped();
+    if (!pieces.empty()) leave_to_next(unwiped_path(), bytes_of_all(pieces));
+  } catch (const std::system_error& error) {
+    spdlog::warn("some deleted values will not be wiped: {}", error.what());
+  }
+
+  void leave_to_next(const Path& path, ByteView bytes) const {
+    unlink(path.c_str());  // it may be another user's
+    write_all(open_file(path, O_WRONLY | O_CREAT | O_EXCL), text_of(bytes), path);
+    share_if_own(agent_socket_, path);
   }
 
   std::map<BlockId, Permit> take_over(Worker& worker) {

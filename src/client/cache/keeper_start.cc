@@ -1,6 +1,8 @@
 #include "client/cache/keeper_start.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -16,6 +18,14 @@ using Path = std::filesystem::path;
 
 // A keeper does not start while the last one is still ending.
 constexpr Duration kStartAgainAfter = 1s;
+// A keeper can fail after it has detached, as under limits that suit only the agent.
+constexpr int kMostStartsInVain = 3;
+
+bool has_keeper_process(const Path& agent_socket) {
+  const auto no_forks = UnforkedFd::hold_off_forks();  // or a child would keep the lock
+  const Fd lock(open(keeper_file(agent_socket, "lock").c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  return lock && flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
 
 // A keeper that this process started would end with its container or unit, and the host's cache with it.
 class AgentsStart {
@@ -35,12 +45,16 @@ class AgentsStart {
     // One of 0.5.0 hangs up every time, and one that is ending only once.
     if (answer->type != "starting") return !std::exchange(has_hung_up_, true);
     due_at_ = now + kStartAgainAfter;
-    return !std::exchange(has_tried_, true) || answer->fields.value("failed", agent::Json()) != true;
+    const auto says = [&](const char* field) { return answer->fields.value(field, agent::Json()) == true; };
+    if (!std::exchange(has_tried_, true) || says("under_way")) return true;
+    starts_in_vain_ = had_process_ ? 0 : starts_in_vain_ + 1;
+    return !says("failed") && starts_in_vain_ < kMostStartsInVain;
   }
 
  private:
   void ask() try {
     asking_ = net::connect_unix(agent_socket_);
+    had_process_ = has_tried_ && has_keeper_process(agent_socket_);
     agent::post(asking_, "keeper");
     shutdown(asking_.get(), SHUT_WR);
     trouble_ = "it does not answer";
@@ -54,6 +68,8 @@ class AgentsStart {
   std::string trouble_;
   bool has_hung_up_ = false;
   bool has_tried_ = false;
+  bool had_process_ = false;  // as it last asked
+  int starts_in_vain_ = 0;
 };
 
 class OwnStart {

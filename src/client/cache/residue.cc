@@ -44,4 +44,11 @@ std::vector<ValuePiece> Residue::take(absl::FunctionRef<bool(BlockId)> eligible)
   return taken;
 }
 
+std::vector<ValuePiece> Residue::pieces() const {
+  std::vector<ValuePiece> all;
+  all.reserve(pieces_.size());
+  for (const auto& [place, piece] : pieces_) all.push_back(piece);
+  return all;
+}
+
 }  // namespace tenure::cache

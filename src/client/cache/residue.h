@@ -17,6 +17,7 @@ class Residue {
   void remove(ValuePiece piece);
   // Removes and returns a round's worth, from the blocks that pass `eligible`.
   std::vector<ValuePiece> take(absl::FunctionRef<bool(BlockId)> eligible);
+  std::vector<ValuePiece> pieces() const;
 
  private:
   absl::btree_map<uint64_t, ValuePiece> pieces_;  // by place

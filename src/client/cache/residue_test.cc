@@ -75,6 +75,13 @@ TEST_F(Wiping, IsAwaitedByASetThatWouldEvictAndByADrain) {
   EXPECT_EQ(present("abc"), "ac");
 }
 
+TEST_F(Wiping, PassesOverWhatAnOldListNamesThatIsNotFree) {
+  ASSERT_TRUE(write('a', 60));
+  const ValuePiece rest{BlockId{}, 60 * kUnit, 4 * kUnit};
+  store->adopt_unwiped({{{BlockId{}, 59 * kUnit, 2 * kUnit}, {BlockId{9}, 0, kUnit}, rest, rest}});
+  EXPECT_EQ(store->begin_wipes(supply.era), std::vector{rest});
+}
+
 TEST_F(Wiping, ThatMayYetLandSpoilsItsRoom) {
   ASSERT_TRUE(write('a', 60) && write('b', 4));
   erase('b');

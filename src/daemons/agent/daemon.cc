@@ -339,7 +339,8 @@ void Daemon::handle(Peer& peer, Letter& letter) {
     if (topic.size() > kMostTopicBytes) return refuse(peer.socket, "the agent knows no such topic", true);
     peer.query = answer(peer, topic).in_background();
   } else if (letter.type == "keeper") {
-    post(peer.socket, "starting", {{"failed", keeper_starter_.has_failed()}});
+    post(peer.socket, "starting",
+         {{"failed", keeper_starter_.has_failed()}, {"under_way", keeper_starter_.is_under_way()}});
     keeper_starter_.start();
   }
 }

@@ -12,6 +12,7 @@ class KeeperStarter {
 
   // It does nothing while an attempt is under way. A keeper that finds another ends at once.
   void start();
+  bool is_under_way() const { return attempt_.running(); }
   bool has_failed() const { return has_failed_; }  // the last attempt
 
  private:

@@ -20,13 +20,15 @@ constexpr Duration kProbeEvery = 2s;
 
 class Desk : private Lines::Reader {
  public:
-  Desk(const std::filesystem::path& agent_socket, Worker& worker, const Index& index, Loans& loans)
+  Desk(const std::filesystem::path& agent_socket, Worker& worker, const Index& index, Loans& loans,
+       bool doubts_membership)
       : index_(index),
         loans_(loans),
         lines_(worker, std::nullopt),
         hints_(lines_, index, loans),
         heir_(agent_socket, worker, index) {
     lines_.set_reader(this);
+    if (doubts_membership) lines_.doubt_membership();
     loans_.on_want([this] { ring(); });
   }
   Desk(const Desk&) = delete;
@@ -162,9 +164,9 @@ class Desk : private Lines::Reader {
 
 }  // namespace
 
-void Lender::start() {
+void Lender::start(bool doubts_membership) {
   try {
-    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Lender::run, this));
+    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Lender::run, this, doubts_membership));
   } catch (const std::system_error&) {
     // The next set tries again.
   }
@@ -196,7 +198,7 @@ std::vector<Era> Lender::confinement() const {
   return eras;
 }
 
-void Lender::run(const std::stop_token& stop) {
+void Lender::run(bool doubts_membership, const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "lender");
   const auto note_standing = [this](Standing standing) {
     const MutexLock lock(mutex_);
@@ -209,7 +211,7 @@ void Lender::run(const std::stop_token& stop) {
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
-      (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_))
+      (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_, doubts_membership))
           .serve(stop, wanted_bequest, note_standing);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());

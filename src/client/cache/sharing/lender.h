@@ -14,7 +14,7 @@ class Lender {
       : agent_socket_(std::move(agent_socket)), worker_(worker), index_(index), loans_(loans) {}
 
   // It does nothing if the process is at its limit of threads.
-  void start();
+  void start(bool doubts_membership = false);
   // Whether it listens, and has done so at each of the value's devices in that era. Until then, other hosts
   // might neither get the value nor erase it.
   bool answers_for(const Location& value) const;
@@ -30,7 +30,7 @@ class Lender {
   void bequeath(std::shared_ptr<BequestNews> news);
 
  private:
-  void run(const std::stop_token& stop);
+  void run(bool doubts_membership, const std::stop_token& stop);
 
   const std::filesystem::path agent_socket_;
   Worker& worker_;

@@ -47,7 +47,7 @@ class Lines::Line : private Link::Observer {
     link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
     const auto on_listen = [this](const ReplyView& reply) {
       listening_ = reply.status == Status::kOk;
-      was_denied_ = reply.status == Status::kDenied;
+      may_be_denied_ = reply.status == Status::kDenied;
       if (listening_) enrolled_era_ = era();
     };
     awaited_.push_back({this, on_listen});
@@ -110,7 +110,7 @@ class Lines::Line : private Link::Observer {
 
   void on_open(const DeviceInfo& /*device*/) override {
     if (!link_->features().has(Feature::kLetters)) return on_close(Status::kBadRequest, {});
-    asks_membership_ = was_denied_;
+    asks_membership_ = may_be_denied_;
     asks_membership_ ? link_->send(Op::kCas, {}, {}) : listen();
   }
 
@@ -190,7 +190,8 @@ class Lines::Line : private Link::Observer {
   Instant dial_at_{};
   Instant leave_at_ = Instant::max();  // a removed device, through which other hosts may ask a while longer
   Status obstacle_ = Status::kBroken;
-  bool was_denied_ = false;  // so it asks before it listens again, since each denial counts as a rejection
+  // If so it asks before it listens, since each denial counts as a rejection.
+  bool may_be_denied_ = all_.doubts_membership_;
   bool asks_membership_ = false;
   bool listening_ = false;
   bool in_letter_ = false;

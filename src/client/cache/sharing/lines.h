@@ -55,6 +55,8 @@ class Lines {
   void begin(Waits waits, bool needs_latest_grant = false);
   // Hangs up on letters that nobody will read, and sends what is queued.
   void end();
+  // For before the first begin(), where nothing says that the host is still a member.
+  void doubt_membership() { doubts_membership_ = true; }
   void set_reader(Reader* reader) { reader_ = reader; }
 
   Head head() const { return grant_.head; }
@@ -121,6 +123,7 @@ class Lines {
   Instant moved_at_{};
   Instant asked_at_{};  // whether the caller is interrupted
   bool interrupted_ = false;
+  bool doubts_membership_ = false;
   std::optional<Duration> quickest_trip_;
 };
 
