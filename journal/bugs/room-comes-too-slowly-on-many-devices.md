@@ -30,8 +30,11 @@ Taking crumbs off the capacity would change every share, and they depend on whos
 
 A model traced seed 372, and it is 618 again. Claims of 213 blocks can fill only 18,318 of its 25,841. The first host stayed within its half, at 12,780, and the late one had the other 5,538.
 
-**Fix.** The managers divide the pool less the crumbs that no worker that wants more could use. That is by the smallest such claim, so one worker with small claims ends the waste, and gets those blocks.
+**Fix.** The managers divide the pool less the crumbs that no worker could use. That is by the smallest of their latest claims, so one worker with small claims ends the waste, and gets those blocks.
 A host with small claims of its own must not fall below its due for another's large ones, so the waste costs it at most a sixteenth, plus its own largest claim for each device. For that, an idle worker now records the size of its last claim.
+
+**A fault of its first form,** which a model that tested it found. It counted hopeless claims, and only workers that had been refused. One waiting claim of 700 blocks then made all 4,526 free ones waste, and a cache evicted 46 claims for 6 inserts.
+Waste now needs a claim that a device could grant and that is small beside the pool, and the size of every worker that holds or wants blocks counts. The tests are `WaterLevelTest.RoomIsNoWaste…`. So beside an idle worker with small claims a newcomer still bears the crumbs, which its due allows for.
 
 **The check.** The simulation took one claim for each device past three off the pool, which was half of that seed's. It now takes off only what claims of that size can never fill, less three claims.
 That much must stay: no division of 18,318 blocks gives two hosts nine tenths of 12,920 each.
