@@ -63,12 +63,27 @@ def test_a_device_that_is_added_is_audited_or_named(start_rack, configure):
     assert rack.tenure("events", at="backup", check=False).returncode == 1
 
 
+def await_the_audit(rack):
+    metrics = tomllib.loads((rack.admin / "cluster.toml").read_text())["device"][0]["http"]
+    # The manager's, the device's own, and the audit's or the agent's.
+    wait_until(lambda: re.search(r'connections{purpose="service".*} [3-9]', get(metrics, "/metrics")[1]))
+
+
+def test_an_audit_that_is_told_to_end_does_not_wait_out_a_dead_devices_minute(start_rack):
+    rack = start_rack()
+    rack.daemons["h0"].kill()
+    with following(rack.admin) as report:
+        await_the_audit(rack)
+        time.sleep(0.5)  # for its first read
+        rack.daemons["d0"].kill()
+        told = time.monotonic()
+    assert report["incomplete"] == [0] and time.monotonic() - told < 40
+
+
 def test_an_audit_follows_across_a_rotation(start_rack):
     rack = start_rack()
-    metrics = tomllib.loads((rack.admin / "cluster.toml").read_text())["device"][0]["http"]
     with following(rack.admin) as report:
-        # The manager's, the device's own, and the audit's or the agent's.
-        wait_until(lambda: re.search(r'connections{purpose="service".*} [3-9]', get(metrics, "/metrics")[1]))
+        await_the_audit(rack)
         rotate_to_the_end(rack)
     assert report["held"]
 

@@ -47,7 +47,7 @@ log::Place await_log(const cluster::Config& config, DeviceIndex device, const st
   constexpr Duration kPatience = 60s;
   for (const Instant deadline = Instant::clock::now() + kPatience;; std::this_thread::sleep_for(100ms)) {
     try {
-      return find_log(config, device, kPatience);
+      return find_log(config, device, kPatience, stop);
     } catch (const std::runtime_error&) {
       if (stop.stop_requested() || Instant::clock::now() >= deadline) throw;
     }
@@ -58,6 +58,7 @@ DeviceAudit audit_device(const Common& common, const AuditOptions& options, Devi
                          const cluster::Config& config, const std::stop_token& stop) {
   DeviceAudit result{.device = device, .set_aside = log::logs_set_aside(config.devices[raw(device)].log)};
   const auto progress = [&](const audit::Report& so_far) {
+    result.report.findings.violation_count = so_far.findings.violation_count;  // in case the device goes
     if (!common.json) show_violations(result, so_far.findings);
   };
   try {

@@ -18,8 +18,8 @@ struct Refusal : std::runtime_error {
 
 class ServedLog final : public log::RemoteFile {
  public:
-  ServedLog(const cluster::Config& config, DeviceIndex device, Duration patience)
-      : client_(loop_, config), device_(device) {
+  ServedLog(const cluster::Config& config, DeviceIndex device, Duration patience, std::stop_token stop)
+      : client_(loop_, config), device_(device), stop_(std::move(stop)) {
     fetch(0, 0);
     patience_ = patience;
   }
@@ -59,7 +59,8 @@ class ServedLog final : public log::RemoteFile {
       if (reply.ok()) co_return reply;
       // Keys may have been rotated, or the device moved.
       const std::shared_ptr<control::PoolView> tried = std::exchange(view_, client_.view());
-      if (view_ == tried && (reply.status != Status::kBroken || loop_.now() >= deadline)) co_return reply;
+      const bool waits = reply.status == Status::kBroken && loop_.now() < deadline && !stop_.stop_requested();
+      if (view_ == tried && !waits) co_return reply;
     }
   }
 
@@ -67,13 +68,15 @@ class ServedLog final : public log::RemoteFile {
   control::PoolClient client_;
   std::shared_ptr<control::PoolView> view_ = client_.view();
   const DeviceIndex device_;
+  const std::stop_token stop_;
   Duration patience_{};
   std::optional<LogPiece> file_;
 };
 
 }  // namespace
 
-log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration patience) {
+log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration patience,
+                    const std::stop_token& stop) {
   const cluster::DeviceConfig& entry = config.devices[raw(device)];
   // Devices on different machines may have the same path, and a device that has moved leaves its log behind.
   std::string not_here = fmt::format("the log in {} is another device's", entry.log.string());
@@ -94,7 +97,7 @@ log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration 
   }
   std::shared_ptr<ServedLog> served;
   try {
-    served = std::make_shared<ServedLog>(config, device, patience);
+    served = std::make_shared<ServedLog>(config, device, patience, stop);
   } catch (const Refusal& error) {
     throw std::runtime_error(
         fmt::format("it runs at {}, and does not give its log: {}", entry.address, error.what()));

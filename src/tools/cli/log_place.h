@@ -1,16 +1,19 @@
 // Finds a device's log: on this machine, or else over the device's authenticated connection.
 #pragma once
 
+#include <stop_token>
+
 #include "control/pool/policy.h"
 #include "core/config/config.h"
 #include "device/log/place.h"
 
 namespace tenure::cli {
 
-// The result is for one thread. It waits for `patience` whenever a device that has answered stops answering.
+// The result is for one thread. Until `stop`, it waits for `patience` whenever its device stops answering.
 // Throws std::runtime_error, with the next step, if the log is neither here nor within reach, or if it is
 // unclear which is meant. Tells stderr if it takes one that no device is writing.
-log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration patience = 5s);
+log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration patience = 5s,
+                    const std::stop_token& stop = {});
 
 // False if it comes from a server that may not answer for the pool, which it then tells stderr. A log on this
 // machine is taken for the one that is meant.
