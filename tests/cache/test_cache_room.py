@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BLOCK, wait_until, watch
 from keepers import first_block, keeper_paused
+from sharing import start_members
 
 
 def test_a_deleted_value_cannot_be_loaded_by_its_address_for_long(one_cluster, open_cache):
@@ -25,6 +26,16 @@ def test_the_next_keeper_wipes_what_the_last_had_no_time_for(one_cluster, open_c
     wait_until(lambda: (stats := cache.stats()) and stats.keeper_pid != keeper)
     wait_until(lambda: b"a secret" not in worker.load(first_block(one_cluster) * BLOCK, BLOCK))
     assert cache.get("kept") == b"value"
+
+
+@pytest.mark.xfail(reason="a holder does not hear of another host's clear", raises=pytest.fail.Exception)
+def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    assert open_cache(cluster, shared=True).set("cleared", b"a secret")
+    assert open_cache(cluster).set("kept", b"value") and open_cache(cluster, 1, shared=True).clear()
+    worker = cluster.connect(0)
+    if not watch(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK), 3):
+        pytest.fail("a worker of its holder's host can still load it")
 
 
 def test_the_keepers_log_says_once_why_a_set_was_refused(one_cluster, open_cache):
