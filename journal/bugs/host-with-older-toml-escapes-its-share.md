@@ -18,6 +18,9 @@ Models that tested these fixes found three more cases. Each was then run on real
 
 **A wrong guess.** Letting a host move only within its usual parts passed the unit test, and changed nothing on processes: a host at its quota has filled those, and the other stayed at 624.
 
+**A fault of the first form,** found by reading. All that was free out of reach was added to the want, so beside a large new device the other host evicted with 3,000 blocks free.
+It now adds no more than others could give on the host's own devices: `NoRoomIsKeptForSuchAHostThatItCouldNeverUse`.
+
 **Not covered.** Hosts that lack different devices are not weighed against each other.
 
 **Tests.** `AnIdleHostPaysItsDebtWhereSuchAHostCanUseIt`, `AHostWithAQuotaMovesForSuchAHost` and `TwoSuchHostsShareTheDeviceThatTheyHave` in `water_level_test.cc`, and `confined_host_test.cc`.
