@@ -3,12 +3,13 @@
 import pytest
 from test_page import browser, shows, text  # noqa: F401
 from test_page_staleness import REDRAW, view  # noqa: F401
-from test_traffic import expect
+from test_traffic import count, expect
 
 import tenure
 from harness import wait_until
 from monitoring import address, wait_ready
 from sharing import start_members
+from values import spawn_user
 
 # Each step is a time, and the meters that answer then.
 REPLAY = """
@@ -116,3 +117,14 @@ def test_a_removed_devices_rejections_outlast_the_manager(browser, configure):  
         manager.start()
         open_page(cluster, browser)
         shows(browser, "#totals", f"Rejected accesses{shown}Read")
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="its counts were only in its own memory", raises=AssertionError)
+def test_a_killed_workers_lookups_are_counted(one_cluster, open_cache):
+    agent = wait_ready(address(one_cluster, "host"))
+    open_cache(one_cluster)
+    user = spawn_user(one_cluster)
+    user.execute("cache.get('absent')")
+    user.kill()
+    assert count(agent, "cache_lookups") == 1

@@ -2,8 +2,10 @@
 
 import pytest
 
+import tenure
 from harness import wait_until
 from monitoring import problems
+from sharing import start_with_a_stale_file
 
 
 @pytest.mark.release_only
@@ -33,3 +35,15 @@ def test_health_names_a_device_that_admits_a_former_member(start_rack):
     with (rack.top / "d0/cluster.toml").open("a") as file:
         file.write("share_cache = true\n")
     wait_until(lambda: ("config-differs", "Device 0") in problems(rack))
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(
+    reason="members are in each device's file, not in the policy", raises=pytest.fail.Exception
+)
+def test_a_device_with_an_old_file_admits_no_former_member(configure, open_cache):
+    cluster, _ = start_with_a_stale_file(configure, 0, devices=1)
+    file = cluster.dir / "cluster.toml"
+    file.write_text(file.read_text().replace("share_cache = true", "share_cache = false"))
+    with pytest.raises(tenure.Unavailable, match="no member"):
+        open_cache(cluster, 1, shared=True)
