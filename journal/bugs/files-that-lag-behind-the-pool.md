@@ -6,10 +6,10 @@ Found by models that tested the core and the operator's tools. The tests are in 
 |---|---|---|
 | After `device remove`, hosts got neither their share nor their quota until a manager had the new file | An earlier fix ended fences for silence on a removed device. Hosts stayed live there, so managers looked there for their records | Shares and allotments leave out a device that the policy removes |
 | Meanwhile every host was reported as stalled | The same: they are silent there | So does a host's state |
-| A device and a manager that were replaced from `machines/` lifted a ban, and shrank the quorum to one | Managers are added by hand, and nothing told those copies. The two replacements founded a pool of their own | `health`, `status` and each change of policy give those folders the admin folder's file, if it has more managers |
-| A replaced device let a former member into the shared cache | The same, for `share_cache` | They do so too if members or weights differ. That needs a command between the edit and the replacement. So the runbook takes the file from the folder's top, and `health` names a device that admits a former member |
-| After a move, a replaced lone manager founded a pool on the old server | The same, for `address` | `device move` gives every folder the file |
+| A device and a manager that were replaced from `machines/` lifted a ban, and shrank the quorum to one | Managers are added by hand, and nothing told those copies. The two replacements founded a pool of their own | Each complete change of policy gives those folders the admin folder's file, if the pool has as many managers as that |
+| A replaced device let a former member into the shared cache | The same, for `share_cache` | The same, but that needs a change between the edit and the replacement. So the runbook takes the file from the folder's top, and `health` names a device that admits a former member |
+| After a move, a replaced lone manager founded a pool on the old server | The same, for `address` | A move is such a change |
 
 - **Not chosen.** A warning from `health` leaves the trap in place. Symbolic links do not survive `tar` or `rsync -a`.
-- **Cost.** A command that only looks may write those files once.
+- **Failed first.** `health` and `status` copied the file too, which broke their promise to change nothing, and kept an edit that was then undone. And managers raised an alert about members from their own file, which need not have them.
 - **What is left.** A copy that was taken out of `machines/` before the pool grew is an old file like any other. A lone manager with such a file and no disk still founds a second pool on an old server that has rebooted, and `health` names both. Other edits by hand reach `machines/` only with the next change of hosts or devices.

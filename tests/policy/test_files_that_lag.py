@@ -4,7 +4,7 @@ import pytest
 
 import tenure
 from harness import wait_until
-from monitoring import problems
+from monitoring import address, get, problems, wait_ready
 from sharing import start_with_a_stale_file
 
 
@@ -20,14 +20,23 @@ def test_a_removed_device_that_a_manager_still_lists_stalls_no_host_and_no_quota
     wait_until(lambda: rack.status("m0")["hosts"][0]["state"] == "live")
 
 
-@pytest.mark.parametrize("more", ["[[manager]]", "share_cache = true"])
-def test_replacements_get_a_file_with_edits_by_hand(start_rack, more):
-    rack = start_rack()
-    file = rack.admin / "cluster.toml"
-    file.write_text(file.read_text() + f"\n{more}\n")
+def test_replacements_get_the_edits_that_the_pool_has_followed(start_rack):
+    rack = start_rack(managers=3)
+    file, copy = rack.admin / "cluster.toml", rack.folder_for("d0") / "cluster.toml"
+    three = file.read_text()
+    two = three[: three.rindex("[[manager]]")] + three[three.index("[[host]]") :] + "share_cache = true\n"
+    file.write_text(two)
+    rack.tenure("ban", "h0", "--timeout", "60s")
+    assert copy.read_text() == three
+    for name in "d0", "m0", "m1":
+        (rack.top / name / "cluster.toml").write_text(two)
+    rack.daemons["m2"].kill()
+    for name in "m0", "m1":
+        rack.daemons[name].restart()
     problems(rack)
-    for name in "d0", "m0":
-        assert (rack.folder_for(name) / "cluster.toml").read_text() == file.read_text()
+    assert copy.read_text() == three
+    rack.tenure("unban", "h0", "--timeout", "60s")
+    assert copy.read_text() == two
 
 
 def test_health_names_a_device_that_admits_a_former_member(start_rack):
@@ -35,6 +44,13 @@ def test_health_names_a_device_that_admits_a_former_member(start_rack):
     with (rack.top / "d0/cluster.toml").open("a") as file:
         file.write("share_cache = true\n")
     wait_until(lambda: ("config-differs", "Device 0") in problems(rack))
+
+
+def test_a_manager_that_has_not_heard_of_a_new_member_raises_no_alert(configure):
+    cluster, _ = start_with_a_stale_file(configure, 0, devices=1)
+    file = cluster.dir / "cluster.toml"
+    file.write_text(file.read_text().replace("share_cache = true", "share_cache = false"))
+    assert "config-differs" not in get(wait_ready(address(cluster, "manager")), "/metrics")[1]
 
 
 @pytest.mark.release_only

@@ -68,6 +68,8 @@ class ManagerSite {
     const Instant deadline = view->pool.runtime().now() + kStatusLimit;
     Picture picture;
     picture.status = co_await control::read_summary(*view, kStatusLimit);
+    // A manager's own file need not have the latest members.
+    for (control::DeviceSummary& device : picture.status.devices) device.former_members.clear();
     std::vector<control::Heads> heads;
     for (const control::DeviceStatus& device : picture.status.pool.devices) {
       heads.push_back(device.heads);

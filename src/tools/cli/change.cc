@@ -9,6 +9,19 @@
 #include "core/config/deployment.h"
 
 namespace tenure::cli {
+namespace {
+
+// A complete change shows that the folder's cluster.toml leads to the pool.
+void pass_on_edits(const Common& common) try {
+  Console console(common);
+  cluster::tell_machines_of_edits(console.config, [&console] {
+    return console.loop.run(console.pool.servers()).policy.managers.value();
+  });
+} catch (const std::exception& error) {
+  fmt::print(stderr, "tenure: the files under machines/ may be out of date: {}\n", error.what());
+}
+
+}  // namespace
 
 bool has_policy(const control::PoolStatus& status) {
   return std::ranges::any_of(status.devices, [](const control::DeviceStatus& device) {
@@ -30,10 +43,6 @@ void refuse_unknown_head(const cluster::Config& config, Head head) {
 bool is_revoked(const cluster::Config& config, Head head, const control::Policy& policy) {
   const std::optional<uint32_t> generation = config.key_generation(head);
   return generation && policy.heads.contains(head) && *generation < policy.heads.at(head).key_floor.value();
-}
-
-Console::Console(const Common& common) : config(cluster::load_config(common.dir)) {
-  cluster::tell_machines_of_edits(config);
 }
 
 control::PoolStatus Console::status(Duration timeout) {
@@ -103,6 +112,7 @@ int conclude(const Common& common, const control::ChangeOutcome& outcome, const 
   }
   if (!outcome.complete())
     throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
+  pass_on_edits(common);
   return 0;
 }
 

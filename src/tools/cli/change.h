@@ -23,7 +23,7 @@ bool is_revoked(const cluster::Config& config, Head head, const control::Policy&
 
 // A command's connection to the pool, with the managers' key.
 struct Console {
-  explicit Console(const Common& common);
+  explicit Console(const Common& common) : config(cluster::load_config(common.dir)) {}
 
   // Throws unless a device that has the policy answers. One that has just started gets time.
   control::PoolStatus status(Duration timeout = control::Operator::kTimeout);

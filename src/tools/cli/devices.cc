@@ -298,11 +298,10 @@ int move_device(const Common& common, const DeviceFlags& flags) {
   Console console(common);
   const unsigned index = flags.index.value_or(0);
   const std::string& address = console.config.device(index).address;
-  const control::ChangeOutcome outcome =
-      console.loop.run(console.pool.move(DeviceIndex{} + index, flags.from, flags.change.timeout));
-  if (outcome.recorded) cluster::tell_machines_of_a_move(console.config);
-  return conclude(common, outcome, fmt::format("Device {} is now the server at {}.", index, address),
-                  {{"index", index}, {"address", address}});
+  return conclude(
+      common, console.loop.run(console.pool.move(DeviceIndex{} + index, flags.from, flags.change.timeout)),
+      fmt::format("Device {} is now the server at {}.", index, address),
+      {{"index", index}, {"address", address}});
 }
 
 void which_device(CLI::App& app, DeviceFlags& flags) {
