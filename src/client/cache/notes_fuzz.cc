@@ -59,7 +59,7 @@ void answer(FuzzedDataProvider& input) {
                         digest_of<const std::byte>(std::array{ByteView(ones)}, std::min(size, kRoom)),
                         number(input, kRoom), number(input, kRoom)}));
     }
-    answers.take(number(input, 1), label, bytes);
+    answers.take(number(input, 1) % kMaxDevices, label, bytes);  // no letter states its device
   }
   answers.finish();
   insist(answers.are_complete());
