@@ -4,6 +4,8 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import BLOCK, wait_until, watch
 from keepers import first_block, keeper_paused
 from sharing import start_members
