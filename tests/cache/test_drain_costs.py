@@ -141,6 +141,30 @@ def test_a_get_outlasts_any_number_of_moves(configure, open_cache):
     assert user.finish()
 
 
+def begin_drain(cluster):
+    """Of device 0. Returns a function that waits for its end, and gives the number of values dropped."""
+    argv = [TENURE, "device", "drain", "0", "--dir", cluster.dir]
+    drain = subprocess.Popen(
+        argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=native_env()
+    )
+    assert any("still to go" in line for line in drain.stderr)
+    return lambda: sum(map(int, re.findall(r"Dropped (\d+)", drain.communicate()[0])))
+
+
+@pytest.mark.long
+def test_a_devices_drain_does_not_count_what_a_lowered_quota_costs(configure, open_cache):
+    """It needs a keeper that is not held up for 250 ms."""
+    cluster = start_members(configure, hosts=2, devices=2)
+    with only_on_device_0(cluster):
+        claim = cluster.connect(1).claim(1, wait=True, timeout=30)
+    with claim:
+        dropped = begin_drain(cluster)
+        fill(cache := open_cache(cluster), 4)
+        cluster.tenure("quota", 0, "4MiB")
+        wait_until(lambda: cache.stats().values <= 2)
+    assert dropped() == 0
+
+
 def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open_cache):
     """The other is only one block above its share, so it is asked for no more once the command has ended."""
     cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
@@ -150,12 +174,8 @@ def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open
         cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
         rest = cluster.connect().claim(7, wait=True, timeout=30)
         fill(other := open_cache(cluster, 1), 9)
-        argv = [TENURE, "device", "drain", "0", "--dir", cluster.dir]
-        drain = subprocess.Popen(
-            argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=native_env()
-        )
-        assert any("still to go" in line for line in drain.stderr)
-    said = sum(map(int, re.findall(r"Dropped (\d+)", drain.communicate()[0])))
+        dropped = begin_drain(cluster)
+    said = dropped()
     # Only a stall of seconds makes both give theirs up.
     assert 1 <= said <= 10 - moving.stats().values - other.stats().values
     rest.release()

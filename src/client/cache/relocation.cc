@@ -20,6 +20,7 @@ constexpr size_t kEvictionsGrowBy = 4;
 constexpr size_t kRoundsAtQuota = 32;
 constexpr Duration kLongestRefusal = 1s;
 constexpr Duration kTargetPatience = 1s;
+constexpr Duration kSurveyPatience = 250ms;  // for which the keeper serves nobody
 constexpr Duration kTryAgainAfter = 100ms;
 // What is left of a quota may be of no use, as when only full devices could have it.
 constexpr Duration kQuotaMovesWithin = 30s;
@@ -204,9 +205,12 @@ void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_sha
   reporter_.change([&](DrainReport& report) { report.by_devices.*cause += count; });
 }
 
-// A request does not say why the pool is short. A drain has made it smaller, and its command counts
-// only what is reported while it runs.
+// A request does not say why it is made. A drain has made the pool smaller, so it is to blame unless the
+// devices show otherwise.
 void Relocation::note_shortage(std::span<const BlockId> given_up) {
+  const auto devices = library::GrantReader::await_survey(worker_, kSurveyPatience);
+  if (devices.is_above_quota) return;
+  if (devices.all_read && std::ranges::none_of(devices.drains | std::views::values, std::identity())) return;
   report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
 }
 

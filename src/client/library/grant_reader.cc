@@ -41,6 +41,7 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
     devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
     if (quota) devices.quota_left = std::max<int64_t>(quota->left, 0);
+    devices.is_above_quota = quota && quota->left < 0;
     devices.quota_is_stuck = quota && !quota->movable && router.serving().count() > 1;
     if (router.answering().any() && survey.has_read(router.answering(), since)) {
       const std::optional<worker::Survey::Quota> shown = survey.quota(router.answering(), since);

@@ -18,9 +18,10 @@ struct GrantReader {
   struct Devices {
     bool all_up = false;
     bool all_read = false;
-    bool lacks_one = false;               // the pool has more than this host knows of
-    bool host_may_hold = false;           // all were read, and its quota is not zero
-    std::optional<uint64_t> quota_left;   // in blocks, if all were read and it has a quota
+    bool lacks_one = false;              // the pool has more than this host knows of
+    bool host_may_hold = false;          // all were read, and its quota is not zero
+    std::optional<uint64_t> quota_left;  // in blocks, if all were read and it has a quota
+    bool is_above_quota = false;
     bool quota_is_stuck = false;          // no manager is there to move its parts
     std::optional<bool> host_is_drained;  // by those that answer, once they were read
     std::map<uint64_t, bool> drains;      // by era, of those that were read
