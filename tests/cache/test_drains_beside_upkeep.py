@@ -18,11 +18,18 @@ VALUE = value_of("key", 64 * KIB)
 HOUR = 3600 * 10**9
 
 
+def stop_empty_keeper(cache):
+    assert cache.set("own", VALUE)  # so it has begun to listen
+    cache.delete("own")
+    assert cache.stats().values == 0
+    stop_keeper(cache)()
+
+
 def test_a_keeper_that_restarts_with_no_value_or_user_is_an_heir(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     leaver = open_cache(cluster, shared=True, timeout=WAITS_FOR_HOLDERS)
     assert leaver.set("key", VALUE)
-    stop_keeper(open_cache(cluster, 1, shared=True))()
+    stop_empty_keeper(open_cache(cluster, 1, shared=True))
     assert open_cache(cluster, 1).stats()  # a private one, which starts the next keeper
     cluster.tenure("host", "drain", 0)
     assert leaver.get("key") == VALUE
@@ -137,11 +144,11 @@ def test_an_heir_stores_what_it_has_in_hand_when_the_drain_is_called_off(configu
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="an empty keeper leaves no trace on the devices", raises=pytest.fail.Exception)
 def test_a_drain_waits_for_an_empty_heir_that_is_between_two_keepers(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     assert open_cache(cluster, shared=True).set("key", VALUE)
-    stop_keeper(open_cache(cluster, 1, shared=True))()
+    stop_empty_keeper(open_cache(cluster, 1, shared=True))
     wait_until(lambda: not cluster.host(1)["workers"])
-    if cluster.json("host", "drain", 0, "--wait", "3m")["cache"]["dropped_without_room"]:
-        pytest.fail("it took an heir that was out of reach for none")
+    assert cluster.tenure("host", "drain", 0, "--wait", "9s", check=False).returncode == 1
+    open_cache(cluster, 1, shared=True)
+    assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 1

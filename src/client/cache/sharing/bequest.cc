@@ -6,6 +6,7 @@
 
 #include "client/cache/sharing/canvass.h"
 #include "client/cache/sharing/epochs.h"
+#include "client/cache/sharing/hint_moves.h"
 
 namespace tenure::cache {
 namespace {
@@ -61,6 +62,8 @@ Bequest::Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> 
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
     if (head != lines.head()) heirs_[head].ticket = new_ticket();
   }
+  // One that has ended with no value is not on the roll, and may be about to restart.
+  for (const Head head : HintMoves::declarers(lines)) heirs_[head].listens = true;
 }
 
 uint64_t Bequest::new_ticket() {

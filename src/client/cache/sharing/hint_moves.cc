@@ -13,14 +13,36 @@ KeyHash declaration(size_t changes, Head keeper) {
   return {number, number << 29};
 }
 
-}  // namespace
-
-DeviceSet HintMoves::declare_over(Lines& lines) {
-  if (lines.devices() == 1) return {};
+DeviceSet declare(Lines& lines) {
   const KeyHash hash = declaration(changes_of(lines), lines.head());
   Hints hints(lines, {&hash, 1});
   lines.wait();
   return hints.publish({0});
+}
+
+}  // namespace
+
+DeviceSet HintMoves::declare_over(Lines& lines) {
+  return lines.devices() == 1 ? DeviceSet() : declare(lines);
+}
+
+void HintMoves::leave_trace(Lines& lines) {
+  if (lines.devices() != 1 || lines.prompt().none()) return;
+  lines.begin({lines.waits().patience, lines.waits().timeout, [] { return false; }});
+  declare(lines);
+}
+
+std::vector<Head> HintMoves::declarers(Lines& lines) {
+  std::vector<KeyHash> hashes;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1)
+    hashes.push_back(declaration(changes_of(lines), head));
+  Hints hints(lines, hashes);
+  lines.wait();
+  std::vector<Head> heads;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
+    if (head != lines.head() && hints.names(raw(head), head)) heads.push_back(head);
+  }
+  return heads;
 }
 
 bool HintMoves::were_over(const Lines& lines) {

@@ -7,6 +7,7 @@
 #include "client/cache/sharing/answer_writer.h"
 #include "client/cache/sharing/ask_queues.h"
 #include "client/cache/sharing/heir.h"
+#include "client/cache/sharing/hint_moves.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
 namespace tenure::cache {
@@ -55,6 +56,7 @@ class Desk : private Lines::Reader {
         answer_asks();
       }
     }
+    HintMoves::leave_trace(lines_);
   }
 
  private:
