@@ -166,16 +166,13 @@ def test_a_devices_drain_does_not_count_what_a_lowered_quota_costs(configure, op
 
 
 def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open_cache):
-    """The other is only one block above its share, so it is asked for no more once the command has ended."""
+    """The cache ends at its share, so it is asked for no more once the command has ended."""
     cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
+    moving = cluster.connect()
     with only_on_device_0(cluster):
-        fill(moving := open_cache(cluster), 1)
-    with keeper_paused(moving):
-        cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
-        rest = cluster.connect().claim(7, wait=True, timeout=30)
-        fill(other := open_cache(cluster, 1), 9)
-        dropped = begin_drain(cluster)
-    said = dropped()
-    # Only a stall of seconds makes both give theirs up.
-    assert 1 <= said <= 10 - moving.stats().values - other.stats().values
-    rest.release()
+        old = moving.claim(8, wait=True, timeout=30)
+    dropped = begin_drain(cluster)
+    fill(other := open_cache(cluster, 1), 16)
+    with moving.claim(8, wait=True, timeout=30):
+        old.release()
+        assert dropped() == 16 - other.stats().values == 8
