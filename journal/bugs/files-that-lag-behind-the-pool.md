@@ -10,6 +10,6 @@ Found by models that tested the core and the operator's tools. The tests are in 
 | A replaced device let a former member into the shared cache | The same, for `share_cache` | The same, but that needs a change between the edit and the replacement. So the runbook takes the file from the folder's top, and `health` names a device that admits a former member |
 | After a move, a replaced lone manager founded a pool on the old server | The same, for `address` | A move is such a change |
 
-- **Not chosen.** A warning from `health` leaves the trap in place. Symbolic links do not survive `tar` or `rsync -a`.
+- **Not chosen.** `health` names such copies, but that alone leaves the trap in place. Symbolic links do not survive `tar` or `rsync -a`.
 - **Failed first.** `health` and `status` copied the file too, which broke their promise to change nothing, and kept an edit that was then undone. And managers raised an alert about members from their own file, which need not have them.
 - **What is left.** A copy that was taken out of `machines/` before the pool grew is an old file like any other. A lone manager with such a file and no disk still founds a second pool on an old server that has rebooted, and `health` names both. Other edits by hand reach `machines/` only with the next change of hosts or devices.

@@ -33,7 +33,7 @@ def test_replacements_get_the_edits_that_the_pool_has_followed(start_rack):
     rack.daemons["m2"].kill()
     for name in "m0", "m1":
         rack.daemons[name].restart()
-    problems(rack)
+    assert f"{copy.parent} has another" in rack.tenure("health", check=False).stderr
     assert copy.read_text() == three
     rack.tenure("unban", "h0", "--timeout", "60s")
     assert copy.read_text() == two

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "core/config/deployment.h"
 #include "tools/cli/change.h"
 
 namespace tenure::cli {
@@ -36,6 +37,10 @@ int health(const Common& common) {
   }
   report(common, {{"healthy", problems.empty()}, {"problems", problems}},
          problems.empty() ? "Nothing needs an operator." : fmt::to_string(fmt::join(lines, "\n")));
+  for (const cluster::Path& machine : cluster::machines_with_another_file(console.config)) {
+    fmt::print(stderr, "tenure: {} has another cluster.toml; give a replacement this folder's\n",
+               machine.string());
+  }
   return problems.empty() ? 0 : 1;
 }
 
