@@ -8,4 +8,4 @@ Found by a model that tested the real programs.
 
 **Fix.** Polls under a grace no longer count towards the 30 s, whether this manager made them or an earlier one.
 
-**Tests.** `SilenceTest.AnAgentGetsAWholeTimeoutToReconnectIfItsGraceEndedInTheDevicesOutage`. It replaces a test on real processes, which went on failing after the fix: its proxy held the agent back for over 3 s after the manager had connected, so that fence was due.
+**Tests.** `SilenceTest.AnAgentGetsAWholeTimeoutToReconnectIfItsGraceEndedInTheDevicesOutage`. `test_an_agent_that_came_back_in_time_may_reconnect_to_a_restarted_device` has it on real processes. Its first form went on failing after the fix: its proxy held the agent back for over 3 s after the manager had connected, so that fence was due.

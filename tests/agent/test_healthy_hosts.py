@@ -10,6 +10,7 @@ import time
 import pytest
 
 import tenure
+from faults import paused
 from harness import BUILD, ROOT, is_kept, kept_claim, native_env, run, wait_until, watch
 from machines import complaints, edit_config, second_machine
 from remote import start_pausable
@@ -153,6 +154,28 @@ def test_a_hand_over_waits_for_a_stopped_agent_though_a_workers_last_beat_is_lat
     beat.let_go()
     allow_for_a_fence(cluster, 35)
     cluster.agents[1].start()
+    assert host_1_accepts(cluster)
+
+
+def test_an_agent_that_came_back_in_time_may_reconnect_to_a_restarted_device(tapped):
+    cluster, tap = tapped()
+    give_to_host_1(cluster)
+    assert cluster.agents[1].stop() == 0
+    time.sleep(50)
+    cluster.devices[0].stop()
+    # The manager is first to reach the device, by fewer polls than the silence timeout has.
+    with contextlib.ExitStack() as until_it_beats:
+        with tap.condition("no requests", "agent", 1):
+            cluster.agents[1].start()
+            time.sleep(13)
+            polls = tap.trap("manager", "load", skip=20)
+            cluster.devices[0].start()
+            polls.wait()
+            polls.let_go()
+            time.sleep(0.3)
+            until_it_beats.enter_context(paused(cluster.managers[0]))
+        wait_until(lambda: cluster.agents[1].said().count("attached as") > 1, 60)
+        time.sleep(0.5)
     assert host_1_accepts(cluster)
 
 

@@ -237,6 +237,14 @@ TEST_F(Rules, AFencedSlotIsSweptAndReusedAlone) {
   EXPECT_THAT(broken(), ElementsAre(kFenceHolds, kHolderKeeps));
 }
 
+TEST_F(Rules, AWorkerFencesOnlyAnotherSlotOfItsHost) {
+  send(kAnnsNeighbour, Op::kFenceSlot, kAnn.epoch, 0, {}, held_by(kAnn));
+  EXPECT_THAT(broken(), IsEmpty());
+  send(kBob, Op::kFenceSlot, kAnn.epoch, 0, {}, held_by(kAnn));
+  send(kBob, Op::kFenceSlot, kBob.epoch, 0, {}, held_by(kBob));
+  EXPECT_THAT(broken(), ElementsAre(kHolderKeeps, kHolderKeeps));
+}
+
 TEST_F(Rules, ASlotIsReusedOnlyOnceFencedAndSwept) {
   open_slot(worker(2, 0, 1, 2));
   fence_slot(kAnn);
