@@ -11,10 +11,11 @@ from keepers import first_block, keeper_paused
 from sharing import start_members
 
 
+@pytest.mark.quiet
 def test_a_deleted_value_cannot_be_loaded_by_its_address_for_long(one_cluster, open_cache):
     cache, worker = open_cache(one_cluster), one_cluster.connect(0)
     assert cache.set("deleted", b"a secret") and cache.set("kept", b"value") and cache.delete("deleted")
-    wait_until(lambda: b"a secret" not in worker.load(first_block(one_cluster) * BLOCK, BLOCK))
+    wait_until(lambda: b"a secret" not in worker.load(first_block(one_cluster) * BLOCK, BLOCK), timeout=1)
     assert cache.get("kept") == b"value"
 
 

@@ -120,7 +120,7 @@ def test_a_former_members_idle_keeper_stops_trying_until_it_is_a_member_again(co
     with first_host_no_member(cluster):
         cluster.devices[0].restart()
         wait_until(lambda: rejected_listens(cluster))
-        assert not watch(lambda: rejected_listens(cluster) > 1, 5)
+        assert not watch(lambda: rejected_listens(cluster) > 1, 30)
     reader = open_cache(cluster, 1, shared=True)
     wait_until(lambda: reader.get("key") == b"value")
 
