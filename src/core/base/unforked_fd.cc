@@ -12,7 +12,7 @@ namespace {
 struct KeptFiles {
   std::mutex mutex;
   std::set<Fd*> files;
-  std::set<int> numbers;
+  std::set<const int*> numbers;
 };
 
 // Never destroyed, since a worker may be closed during exit.
@@ -25,7 +25,8 @@ void close_in_child() {
   for (Fd* file : all().files) *file = Fd();
   if (!all().numbers.empty()) {
     const Fd useless(open("/", O_PATH | O_CLOEXEC));
-    for (const int number : all().numbers) dup3(useless.get(), number, O_CLOEXEC);
+    for (const int* number : all().numbers) dup3(useless.get(), *number, O_CLOEXEC);
+    all().numbers.clear();  // the child may close them, and use the numbers for its own files
   }
   all().mutex.unlock();
 }
@@ -48,12 +49,12 @@ UnforkedFd::~UnforkedFd() {
 
 Unforked::Unforked(const Fd& fd) : number_(fd.get()) {
   const auto held = UnforkedFd::hold_off_forks();
-  all().numbers.insert(number_);
+  all().numbers.insert(&number_);
 }
 
 Unforked::~Unforked() {
   const auto held = UnforkedFd::hold_off_forks();
-  all().numbers.erase(number_);
+  all().numbers.erase(&number_);
 }
 
 std::unique_lock<std::mutex> UnforkedFd::hold_off_forks() { return std::unique_lock(all().mutex); }
