@@ -280,6 +280,7 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   const uint32_t earlier = member.policy().drained() ? 0 : told().host_drains;
   member.set_drained(true);
   DrainProgress progress(common);
+  const Instant began = Instant::clock::now();
   poll_until(flags.wait.value_or(60s), 100ms, [&] {
     member.follow_folder();
     member.look();
@@ -290,8 +291,9 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
     if (member.all_reached()) member.complete_drain();
     return member.held() == 0 && member.all_reached();
   });
-  // The last block can be empty a moment before the keeper has counted.
-  poll_until(kCountsComeWithin, 100ms, [&] {
+  // The last block can be empty before the keeper has counted, as while an heir has values in hand.
+  const Duration left = flags.wait.value_or(60s) - (Instant::clock::now() - began);
+  poll_until(std::max(kCountsComeWithin, left), 100ms, [&] {
     if (member.held() > 0 || !told().is_leaving()) return true;
     member.look();
     return false;

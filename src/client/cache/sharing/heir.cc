@@ -336,9 +336,11 @@ void Heir::run(const std::stop_token& stop) {
         estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
     if (ended != estates_.end())
       with_lines(ended->first, interrupted, std::bind_front(&Heir::close_estate, this, ended->first));
-    // This process's own pauses do not count.
+    // This process's own pauses do not count, nor does the time in which no device could bring a letter.
     const Instant now = Instant::clock::now();
-    const Duration passed = std::min(now - std::exchange(looked_at, now), kPatience);
+    Duration passed = std::min(now - std::exchange(looked_at, now), kPatience);
+    if (!estates_.empty() && library::GrantReader::survey(worker_, now - kTimeout).drains.empty())
+      passed = 0s;
     std::unique_lock lock(mutex_);
     for (auto& [holder, estate] : estates_) {
       estate.silent_for =
