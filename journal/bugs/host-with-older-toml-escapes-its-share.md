@@ -20,6 +20,7 @@ Models that tested these fixes found three more cases. Each was then run on real
 
 **A fault of the first form,** found by reading. All that was free out of reach was added to the want, so beside a large new device the other host evicted with 3,000 blocks free.
 It now adds no more than others could give on the host's own devices: `NoRoomIsKeptForSuchAHostThatItCouldNeverUse`.
+A model that tested the fix found that too, and that others' growth was curbed as if such hosts could take the whole pool: 193 of 350 claims were refused with 2,526 blocks free. They now count only for what they can reach: `TwoSuchHostsCurbNobodyOnTheDeviceThatTheyLack`.
 
 **Not covered.** Hosts that lack different devices are not weighed against each other.
 
