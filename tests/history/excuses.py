@@ -307,6 +307,8 @@ class Excuses:
                 if identity is None or (last and status.earliest < last[0].latest):
                     continue
                 incarnation, over = host["incarnations"][device], host["state"] == "fenced"
+                if incarnation is None:  # the device gave its id, but not its hosts
+                    continue
                 if last and last[1] == identity and last[2] and (incarnation > last[2] or over):
                     found.append((Barrier(head, device, last[0].earliest, status.latest, status), last[3]))
                 last = (status, identity, 0 if over else incarnation, host["state"] == "live")
