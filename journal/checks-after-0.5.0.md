@@ -1,7 +1,7 @@
 # Changed checks after 0.5.0
 
 A model that wrote none of them reviewed the changes to existing checks from `5c55d99c` to `2e2bd785`. A longer wait, a retry, a filter or an excuse counts as looser.
-Runs used the release build, several at a time on three crowded cores. A row that names no commit is of `5c55d99c`.
+Runs used the release build, several at a time on three crowded cores. A row that names no commit is of `5c55d99c`. [A second review](#the-second-review) covers later changes.
 
 ## Still looser
 
@@ -9,7 +9,7 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 |---|---|---|---|
 | `values-outlive-the-keeper`: a look has 3 s, not 0.3, and the scenario waits up to 120 s for looks | A keeper that is slow to serve after a restart | With 0.3 s back, 1 of 10 runs never judged the rule. None lost a value | Running only the keeper's restart and pause, with seeds 81 and 82. The failed run, of 81, was stalled 47% of the time. It was not traced |
 | `last-blocks-granted`: a kept place is rounded up to 32 blocks, and a retried claim earns one | A false refusal of up to a group more | The old model was not the product's. Since `1b827f52` the log must show a place on that device, but not which | Reading |
-| `Stage.outlast`: four faults last up to four times as long | A late fence, where the product's own waits count as stalls. The run used to fail as never judged | The cause is the excuse for stalls. Shorter faults alone would judge less | Reading |
+| `Stage.outlast`: four faults last up to four times as long | A late fence beside stalls. The run used to fail as never judged | Shorter faults alone would judge less. Since `5c072ffb` a daemon's wait in the kernel is no stall, and a run that is stalled for over half its time fails | Reading |
 | `Activity.NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft` looks 10 s later | Evictions with no name are counted late | The product now waits for the name | Reading |
 | `0846ed12`: `few_claims…` takes stalls off each wait | Slow moves on crowded cores, or while a daemon waits for its own disk | Otherwise it is stricter: a refusal needs a measured stall of 0.25 s, and `Unrefused` has its caps again | Reading |
 | `205e385a`: batches have their own cores, and ten test functions run in a quiet phase | Faults that need a crowded machine. Seeded stalls replace that, but CI does not run them | No limit changed | Reading |
@@ -33,7 +33,7 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 | The simulation runs in parts, `next_wake` gives a plain time, and planted bugs have new first seeds | The same seeds. Each bug must still be caught, by a seed that passes without it | Reading |
 | Spin has ccache, and a smaller table where a violation must be found; `deletes.pml`'s comment | The search is still exhaustive | Reading |
 | Fixtures copy and compare whole buffers; Python keeps bytecode; the wheel's test has ccache | The same bytes and assertions | Reading |
-| `Cluster.start` swaps two waits; `await_every_device` moved | Hosts must still attach in 60 s; the same 5 s | Reading |
+| `Cluster.start` swaps two waits | Hosts must still attach in 60 s | Reading |
 | `test_only_one_place_may_be_kept` has groups of 4 | As strict about the looser rule above | Reading |
 | `8bc642bb`: an added device's parts are 45, 45 and 0 | As exact | Running: it fails with the old bug back |
 | `2f577459`: a value shorter than LMCache's buffer misses | Stricter | Running: both fail on 0.5.0 |
@@ -47,4 +47,47 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 
 **UBSan reports again, in place of a trap.** On a thread that holds off signals a trap prints nothing, as a small program showed, so a keeper could have died of undefined behaviour unseen.
 
-**Changed after this review.** `880cb756` (the simulation's witness follows the new rule for promised blocks) and `cce3812a` (another sign that a keeper has heard of a device) were read by a model that did not write them, and accepted. The first allows fewer free blocks, as the fix requires. `61962592` and `a09908d9` have had no second reader. None was run with its old bug put back.
+**Changed after this review.** `880cb756` (the simulation's witness follows the new rule for promised blocks) and `cce3812a` (another sign that a keeper has heard of a device) were read by a model that did not write them, and accepted. The first allows fewer free blocks, as the fix requires. Neither was run with its old bug put back.
+
+## The second review
+
+Another model that wrote none of them reviewed `61962592`, `a09908d9`, and `a753a8d9` to `9a878a87`. Python tests ran on two crowded cores, once each unless a row says more.
+"Before" is the release build of `a753a8d9`, and "after" that of `c6031519`. No C++ test was run.
+
+### Still looser
+
+| Check | What it could hide | Why | Judged by |
+|---|---|---|---|
+| `2c0f8f0d`: a server that was forced out has 60 s to stop serving, not 5 | Slow news of a move, while block numbers have two holders | Agents carry it at intervals of 5 s or more. That explains a longer wait, but not one so long | Running: it fails before. The old test passes after |
+| `4af7551a`: in two tests of a starved sweep the fixture does the lanes' part, in no time | Real lanes that miss the 10 s when starved. Their own test has no load, and 30 s | The simulated pool has no threads. The starved soaks were not rerun | Reading |
+| `fe6654c8`: the page's counts have 30 s to show, and a device is removed only once the manager has seen its rejection | A rejection just before a removal, or a restart just after | Counts are polled | Running: the three old tests pass after. The two of counts fail before |
+| `40586546`: the ledger adds heirs' evictions, which it reads in the keeper's log | Both sides come from one tally, so only the number of values gone bounds it. Too low a count passes, as it did | The old equality demanded the false count | Running: it passes before. `test_a_value_that_its_heir_evicts_for_a_hotter_one_counts_as_dropped` fails before |
+| `bd156d9d`: the audit lets a worker fence another slot of its host | Such a fence while the agent runs | The fix needs it. `grace_test.cc` checks that the device then refuses | Reading |
+| `4965ce10`: a deleted value's bytes may stay for 1 s, and not 0 | A load by address in that second | The keeper wipes them, not the delete, so the old test's demand is not met | Running: it fails before |
+| `f1274b48`: an empty heir sets and deletes a value before its keeper stops | A keeper that stops before it has begun to listen | The old setup raced that start | Running: both tests fail before |
+| `a753a8d9`: tests with dozens of daemons get more cores | A slow start of 64 devices on two cores | No limit changed | Reading |
+
+### Put back
+
+| Check | Judged by |
+|---|---|
+| `bc55a4d6` replaced the test of an agent's late reconnection with a unit test. The old one did hold the agent back too long. `78b6ebde` restores it, with the manager paused | Running: it fails before. The old one fails after too. With a shorter hold, that fails before and passes after |
+| A device's drain could report less than it cost, which was the bug. `123277e8` demands the exact count | Running: it fails before. The old test passed after, 20 times of 20 |
+| The wipe had 30 s, and a former member's keeper was watched for 5. `dc0c53f0` gives them 1 and 30 | Running: both fail before |
+| The audit let a worker fence its own slot, until `78b6ebde` | Reading |
+
+### As strict, or stricter
+
+| Change | Verdict | Judged by |
+|---|---|---|
+| `922bfbaf`: a place is ready only once the cache has left a segment | As strict, and the test was at fault: 512 free blocks need not be adjacent, and it then stopped the turnover. A whole place must now be free in the same 60 s | Reading. It passed 148 of 148 runs before, but none met the rare state, so only its author has seen that |
+| `f7616616`: `tenure-bench` does not count waiting inserts as held | A heavier load. Figures of a backlog with `fill` over 1 do not compare with earlier ones | Reading |
+| `61962592`: blocks past the capacity are taken under overcommit | As strict. The old setup demanded the bug, and promised blocks have their own test | Reading |
+| `a09908d9`: a drain's end is held up at each request, not every fifth trip | As strict | Reading |
+| `311333a3`: the fenced worker's connections end | As strict. The old test demanded the bug | Running: it passes before, and the paused worker's own test fails |
+| `a3a54733`: an unnamed server says `banning` | As strict | Running: it fails before, but the lost ban was not put back |
+| `4ecf64b0`: the host with a quota that must not move has yet to regain its blocks | The old case contradicted an expected failure, which now passes | Reading |
+| `a8059f08`: a fuzzed answer's device is in range; `9a878a87`: a history passes over a status with no incarnation | That index comes from the asker's own connection; the checker compared `None` with a number | Reading |
+| The other Python expected failures that became tests, and three drains that may now lose nothing | The same bugs, or stricter | Running: each fails before. Only read: the worker that seldom polls |
+| The other C++ expected failures that became tests | The same scenes, or stricter. A removed device that stays out of reach is still an expected failure | Reading |
+| `0403dd2d`, `53b22394`, `5c072ffb`, `bcb4cf06`, `437594a1` | Stricter | Reading |
