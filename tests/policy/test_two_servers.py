@@ -282,11 +282,12 @@ def force_and_forget(move, *told):
     move.order("--force")
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize(("devices", "told"), [(1, ["h1"]), (2, [])])
 def test_an_old_server_that_was_forced_out_and_that_no_manager_can_find_stops_serving(move, devices, told):
     move = move(devices)
     force_and_forget(move, *told)
-    wait_until(move.is_fenced, timeout=60)
+    wait_until(move.is_fenced, timeout=5 if told else 12)  # an agent with no new address asks every 5 s
     move.rack.tenure("audit", "--device", 0, at="d0")
 
 

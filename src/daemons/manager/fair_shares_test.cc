@@ -1,4 +1,5 @@
 // A manager and workers together, on the simulated clock.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -82,17 +83,28 @@ TEST(FairShares, ACacheIsAskedForItsDeviceThoughItsHostIsFirmOnTheOther) {
   EXPECT_TRUE(newcomer.claim({.blocks = 1100, .wait = true}, 3s));
 }
 
+bool gets_its_quota(Head head, Duration lag_of_device_1) {
+  ManagedPool pool(2, 128);
+  TestHost limited(pool, raw(head));
+  const TestHost other(pool, 1 - raw(head));
+  control::Operator op(pool, pool.sites, {});
+  EXPECT_TRUE(pool.run(op.set_quota(head, 100)).complete());
+  pool.lag[1] = lag_of_device_1;
+  pool.pass(5s);
+  return limited.claim({.blocks = 80, .wait = true}, 30s);
+}
+
 TEST(FairShares, AQuotaMovesBesideASlowDevice) {
   for (const Duration lag : {250ms, 400ms}) {
-    ManagedPool pool(2, 128);
-    TestHost limited(pool, 0);
-    const TestHost other(pool, 1);
-    control::Operator op(pool, pool.sites, {});
-    ASSERT_TRUE(pool.run(op.set_quota(Head{0}, 100)).complete());
-    pool.lag[1] = lag;
-    pool.pass(5s);
-    EXPECT_TRUE(limited.claim({.blocks = 80, .wait = true}, 30s)) << lag / 1ms;
+    for (const Head head : {Head{0}, Head{1}}) EXPECT_TRUE(gets_its_quota(head, lag)) << lag / 1ms;
   }
+}
+
+// A known issue.
+TEST(FairShares, ExpectedToFailAQuotaMovesBesideADeviceThatTakesHalfASecond) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gets_its_quota(Head{1}, 500ms) && gets_its_quota(Head{0}, 700ms) &&
+                                      gets_its_quota(Head{1}, 700ms)),
+                          "");
 }
 
 TEST(FairShares, AShortRunIsGrantedBeforeAllOfItsPlaceIsFree) {
