@@ -15,3 +15,23 @@
 | The same, read | 2.0, 2.8, 2.3 | 2.2, 2.1, 2.2 |
 
 Takes and large transfers were slower in all three pairs: writes over shared memory by about a quarter. The later code was also the more disturbed in each pair, so the runs do not show how much of that is its own. No fix was timed alone.
+
+## Again, with the later fixes
+
+The same commands ran on a quieter machine: the takes at `d90b84fc`, and the transfers at `a8059f08`.
+
+| | 0.5.0 | After |
+|---|---|---|
+| Take p99, µs | 515, 327, 320 | 363, 324, 307 |
+| Take p50, µs | 87, 74, 71 | 81, 74, 70 |
+| Seconds that the cores waited for their host | 5.3, 0.7, 0.4 | 1.4, 0.6, 0.3 |
+| 32 MiB over shared memory, written, GB/s | 10.3, 12.1, 8.9 | 12.7, 14.6, 8.1 |
+| The same, read | 13.3, 9.4, 9.1 | 11.0, 12.5, 7.4 |
+| The same through the cache, set | 7.7, 9.8, 7.5 | 8.3, 7.6, 5.9 |
+| 32 MiB encrypted, written | 5.6, 5.4, 4.4 | 5.6, 5.7, 3.8 |
+| The same, read | 5.7, 6.3, 4.0 | 5.2, 5.9, 3.5 |
+| The same through the cache, set | 4.8, 4.6, 3.2 | 4.2, 4.2, 3.0 |
+| 643 KiB encrypted, written | 2.4, 2.5, 2.1 | 2.8, 2.2, 1.5 |
+| The same, read | 2.0, 3.0, 1.9 | 3.3, 2.5, 1.1 |
+
+So the slower takes and writes above were the machine's. Encrypted reads and sets of 32 MiB were 7 to 13% slower in each pair, which is less than the runs differ among themselves.
