@@ -308,3 +308,21 @@ def test_gets_hit_throughout_a_drain_in_a_pool_with_no_free_block(configure, mem
         store.let_go()
         if on_devices < len(values):
             pytest.fail("a value had left its holder before any heir had stored one")
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a keeper that stops drops what it has in hand", raises=pytest.fail.Exception)
+def test_an_heirs_restart_costs_a_full_pools_drain_nothing(configure, member):
+    cluster = configure(hosts=2, size="8MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir = member(cluster, 0), member(cluster, 1)
+        values = fill(leaver, "key", 4, BLOCK)
+        store = tap.trap("worker", "store", head=1, least=20 * KIB)
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        store.wait()
+        restart_keeper(cluster, heir)
+        store.let_go()
+        cluster.tenure("host", "drain", 0)
+        if lost := missing(heir, values):
+            pytest.fail(f"{lost} had left their holder, and were never stored")
