@@ -548,6 +548,15 @@ def test_sglang_answers_a_lookup_for_the_pipeline_stage_that_it_names(make_stora
     assert first.batch_exists_v2(["a", "b"], [], about_stage(1)).kv_hit_pages == 1
 
 
+def test_sglang_answers_for_a_stage_that_has_restarted_with_other_pools(make_storage):
+    for layers, key in [(2, "a"), (3, "b")]:
+        pool = HostPool()
+        pool.end_layer = layers
+        first, second = (make_storage(pool, interface_v1=1, pp_rank=rank, pp_size=2) for rank in range(2))
+        assert all(second.batch_set_v1([key], range(4)))
+        assert first.batch_exists([key], about_stage(1)) == 1
+
+
 def test_sglang_still_prefetches_where_a_stage_has_another_hosts_private_cache(make_storage, monkeypatch):
     arguments = SimpleNamespace(get_server_args=lambda: SimpleNamespace(nnodes=2))
     monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", arguments)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import time
 
 from tenure.cache import Cache
 
@@ -13,13 +14,24 @@ class Stages:
     def __init__(self, cache: Cache) -> None:
         self._cache = cache
         self._known: dict[str, dict[str, str]] = {}
+        self._read_again_at: dict[str, float] = {}
+        self._announced: dict[str, str] = {}
 
     def announce(self, stage: str, prefixes: dict[str, str]) -> None:
         """For after each transfer, so that the note is evicted after the pages."""
-        if not self._cache.touch(stage):
-            self._cache.set(stage, json.dumps(prefixes).encode())
+        if prefixes == self._announced and self._cache.touch(stage):
+            return
+        # Another server's note may have other pools.
+        if self._cache.set(stage, json.dumps(self._read(stage) | prefixes).encode()):
+            self._announced = dict(prefixes)
 
     def look_up(self, stage: str) -> dict[str, str] | None:
-        if stage not in self._known and self._cache.exists(stage) and (note := self._cache.get(stage)):
-            self._known[stage] = json.loads(note)
+        if stage not in self._known or time.monotonic() >= self._read_again_at[stage]:
+            self._read_again_at[stage] = time.monotonic() + 1
+            if note := self._read(stage):
+                self._known[stage] = note
         return self._known.get(stage)
+
+    def _read(self, stage: str) -> dict[str, str]:
+        note = self._cache.get(stage) if self._cache.exists(stage) else None
+        return dict(json.loads(note or b"{}"))
