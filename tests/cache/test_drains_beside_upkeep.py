@@ -152,3 +152,20 @@ def test_a_drain_waits_for_an_empty_heir_that_is_between_two_keepers(configure, 
     assert cluster.tenure("host", "drain", 0, "--wait", "9s", check=False).returncode == 1
     open_cache(cluster, 1, shared=True)
     assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 1
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(
+    reason="its hint outlives it, so it looks like a restarting heir", raises=pytest.fail.Exception
+)
+def test_a_drain_does_not_blame_a_host_that_has_been_removed(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    assert open_cache(cluster, shared=True).set("key", VALUE)
+    gone = open_cache(cluster, 1, shared=True)
+    assert gone.set("own", VALUE)
+    cluster.tenure("host", "drain", 1)
+    stop_keeper(gone)()
+    cluster.tenure("host", "remove", 1)
+    report = cluster.json("host", "drain", 0, "--wait", "3m")["cache"]
+    if report["dropped_out_of_reach"]:
+        pytest.fail(str(report))
