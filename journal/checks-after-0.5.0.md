@@ -91,3 +91,5 @@ Another model that wrote none of them reviewed `61962592`, `a09908d9`, and `a753
 | The other Python expected failures that became tests, and three drains that may now lose nothing | The same bugs, or stricter | Running: each fails before. Only read: the worker that seldom polls |
 | The other C++ expected failures that became tests | The same scenes, or stricter. A removed device that stays out of reach is still an expected failure | Reading |
 | `0403dd2d`, `53b22394`, `5c072ffb`, `bcb4cf06`, `437594a1` | Stricter | Reading |
+
+**Not yet reviewed.** Histories take the devices that a status leaves out from `left_out`, so its totals are no longer judged while a device waits for the managers. Long seed 64 had broken two rules on such a status, which now omits that device by design.

@@ -241,7 +241,7 @@ def test_a_host_that_dies_while_a_device_is_down_is_swept_on_each(configure, tra
         cluster.agents[0].kill()
         victim.kill()
         wait_until(lambda: '"fence"' in cluster.tenure("events", "--json", "--device", 1).stdout)
-    wait_until(lambda: not cluster.status()["unreachable"])  # or the counts leave device 0 out
+    wait_until(lambda: not cluster.status()["left_out"])  # or the counts leave device 0 out
     wait_until(lambda: is_swept(cluster, 0))
     settles_at(cluster, 0)
     assert cluster.host(1)["incarnations"] == [1, 1]

@@ -167,6 +167,7 @@ def status(options):
     for host in answer["hosts"]:
         host["in_doubt"] = host["state"] in on_record
         host["state"] = on_record.get(host["state"], host["state"])
+    answer["unreachable"] = answer["left_out"]  # the figures omit a waiting device as they do a silent one
     return answer
 
 
