@@ -61,6 +61,7 @@ class TestPool : public Runtime {
   Duration per_dial{};                      // dials take turns, those that were given up too
   bool has_lanes = false;                   // that finish overdue sweeps, as a server's do
   uint64_t dials = 0;
+  std::array<Instant, kMaxDevices> paused_until{};
   std::array<Duration, kMaxDevices> clock_lead{};
   uint64_t bytes_loaded = 0;
   Features features = kOwnFeatures;  // of the links that open from now on
@@ -113,8 +114,9 @@ class TestPool : public Runtime {
    private:
     void later(const std::function<void(device::Rig&)>& step) {
       // A link keeps its order.
-      last_due_ = std::max(last_due_ + pool_.spacing,
-                           std::max(sent_at_, pool_.now()) + pool_.round_trip + pool_.lag[device_]);
+      last_due_ =
+          std::max(last_due_ + pool_.spacing, std::max({sent_at_, pool_.now(), pool_.paused_until[device_]}) +
+                                                  pool_.round_trip + pool_.lag[device_]);
       timers_.push_back(pool_.at(last_due_, [this, step] {
         timers_.pop_front();
         broken_ = broken_ || pool_.down[device_];

@@ -67,6 +67,18 @@ TEST_F(LaggingDevice, ThatHasStalledDelaysAnUnbanOnlyBriefly) {
   EXPECT_EQ(attach_after(450ms), Status::kOk);
 }
 
+TEST_F(LaggingDevice, ThatWasPausedGetsTheFenceThatItMissedAtOnce) {
+  pool.lag[1] = 5ms;
+  for (Duration pause = 3s; pause < 5s; pause += 170ms) {
+    pool.rigs[1].attach(raw(kHead));
+    pool.paused_until[1] = pool.now() + pause;
+    ASSERT_TRUE(pool.run(op().fence(kHead, FenceCause::kOperator, 2s)).recorded);
+    pool.pass(pool.paused_until[1] + 300ms - pool.now());
+    EXPECT_FALSE(pool.rigs[1].record(raw(kHead)).tenancy.is_live()) << pause / 1ms;
+    pool.pass(3s);
+  }
+}
+
 TEST_F(LaggingDevice, LetsNoHigherQuotaTakeRoomAway) {
   ASSERT_TRUE(pool.run(op().set_duty(DeviceIndex{1}, control::Duty::kDraining)).complete());
   ASSERT_TRUE(pool.run(op().set_quota(kHead, 40)).complete());

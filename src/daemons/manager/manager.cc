@@ -110,6 +110,9 @@ Task<> Manager::keep_policy() {
     if (!allotted) co_await sleep(runtime_, index_ * kTurn);
     const Task<> meanwhile = answer_without_stragglers(was_asked);
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
+    for (size_t device = 0; device < copies.size(); ++device) {
+      if (devices_[device]) devices_[device]->note_settling(copies[device].ok());
+    }
     answer(copies, answerer_.is_ready());
     const bool has_caught_up = co_await answerer_.catch_up(copies);
     if (has_caught_up) policy_due_.notify();
