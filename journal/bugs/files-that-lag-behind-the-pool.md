@@ -12,4 +12,4 @@ Found by models that tested the core and the operator's tools. The tests are in 
 
 - **Not chosen.** `health` names such copies, but that alone leaves the trap in place. Symbolic links do not survive `tar` or `rsync -a`.
 - **Failed first.** `health` and `status` copied the file too, which broke their promise to change nothing, and kept an edit that was then undone. And managers raised an alert about members from their own file, which need not have them.
-- **What is left.** A copy that was taken out of `machines/` before the pool grew is an old file like any other. A lone manager with such a file and no disk still founds a second pool on an old server that has rebooted, and `health` names both. Other edits by hand reach `machines/` only with the next change of hosts or devices.
+- **What is left.** A copy that was taken out of `machines/` before the pool grew is an old file like any other. What a lone manager does with such a file and no disk has [its own page](second-pool-on-a-rebooted-old-server.md). Other edits by hand reach `machines/` only with the next change of hosts or devices.

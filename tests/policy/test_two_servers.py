@@ -299,6 +299,44 @@ def test_an_old_server_stops_serving_though_nobody_who_reaches_it_has_heard_of_t
     assert watch(move.is_fenced, 5), "block numbers can have two holders"
 
 
+def reboot_the_old_server_beside_an_empty_manager(move):
+    """Returns the server's state once that manager, which has its address, has answered it."""
+    rack, state = move.rack, move.rack.top / "m0/manager-0"
+    rack.daemons["h1"].kill()  # it has heard of the move
+    rack.power_off("m0")
+    shutil.rmtree(state)
+    move.tell("m0", back=True)
+    rack.power_off("d0")
+    for name in "d0", "m0":
+        rack.start(name)
+    wait_until(lambda: (state / "policy.json").exists() and "managers" in (state / "policy.json").read_text())
+    wait_until(lambda: move.state(at="m0") in ("serving", "unnamed"), timeout=60)
+    return move.state(at="m0")
+
+
+def test_an_empty_manager_founds_no_second_pool_on_an_old_server_that_has_rebooted(move):
+    move = move()
+    move.tell("admin", "m0", "h1")
+    move.order("--from", move.old)
+    move.rack.daemons["d0"].stop()
+    assert reboot_the_old_server_beside_an_empty_manager(move) == "unnamed"
+    assert "tenure device move" in move.rack.tenure("health", at="m0", check=False).stdout
+    assert move.state(at="m0") == "unnamed"
+    move.rack.power_off("spare")
+    move.force("admin", back=True)
+    move.rack.daemons["d0"].stop()
+    assert reboot_the_old_server_beside_an_empty_manager(move) == "serving"
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="neither has anything that was written after the move", raises=AssertionError)
+def test_an_empty_manager_founds_no_second_pool_on_a_server_that_was_off_when_it_was_forced_out(move):
+    move = move()
+    move.rack.power_off("d0")
+    move.force("admin", "m0", "h1")
+    assert reboot_the_old_server_beside_an_empty_manager(move) == "unnamed"
+
+
 @pytest.mark.parametrize(
     ("how", "complaint"),
     [

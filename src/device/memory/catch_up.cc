@@ -16,6 +16,11 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions
   roll_.readiness = Readiness::kCaughtUp;
   word_at(DeviceFile::kOffset) = std::bit_cast<uint64_t>(options.file);
   word_at(DeviceFile::kDialledOffset) = 0;
+  uint64_t& founded = memory.header().managers[ControlHeader::kFounded];
+  if (Setting& name = memory.at<Setting>(name_); name == Setting() && founded == 0) {
+    name = options.displacement.server;
+    founded = options.displacement.founded;
+  }
   if (is_in_a_pool_) ask();
 }
 
@@ -56,6 +61,14 @@ void CatchUp::review() {
 void CatchUp::set_file(DeviceFile file) {
   put(word_at(DeviceFile::kOffset), std::bit_cast<uint64_t>(file));
   review();
+}
+
+// A merge raises the founding after the settings, so this reads it before.
+Displacement CatchUp::displacement() const {
+  const uint64_t founded = get(memory_.header().managers[ControlHeader::kFounded]);
+  const Setting name = get(memory_.at<Setting>(name_));
+  return readiness_ == Readiness::kUnnamed && is_of_a_move(name) ? Displacement{founded, name}
+                                                                 : Displacement();
 }
 
 uint64_t& CatchUp::word_at(size_t offset) const {

@@ -22,6 +22,7 @@ class CatchUp {
   void review();
   // Safe from any thread.
   void set_file(DeviceFile file);
+  Displacement displacement() const;  // likewise
 
  private:
   uint64_t& word_at(size_t offset) const;

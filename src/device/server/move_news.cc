@@ -1,7 +1,9 @@
 #include "device/server/move_news.h"
 
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 
+#include "core/base/system.h"
 #include "core/protocol/roll.h"
 
 namespace tenure::server {
@@ -12,6 +14,12 @@ MoveNews::Seal seal_of(const MoveNews& news, const Key& root) {
   crypto_generichash(seal.data(), seal.size(), reinterpret_cast<const unsigned char*>(&news),
                      offsetof(MoveNews, seal), root.data(), root.size());
   return seal;
+}
+
+bool is_genuine(const MoveNews& news, DeviceIndex device, std::span<const Key> roots) {
+  return news.device == raw(device) && std::ranges::any_of(roots, [&](const Key& root) {
+           return sodium_memcmp(seal_of(news, root).data(), news.seal.data(), news.seal.size()) == 0;
+         });
 }
 
 // The device's requests to itself, which are guarded and logged as an operator's.
@@ -74,11 +82,8 @@ std::vector<MoveNews> MoveNewsDesk::exchange(device::Lane lane, ByteView brought
 
   if (brought.size() == sizeof(MoveNews)) {
     const auto news = read_as<MoveNews>(brought);
-    const bool is_sealed = std::ranges::any_of(roots_, [&](const Key& root) {
-      return sodium_memcmp(seal_of(news, root).data(), news.seal.data(), news.seal.size()) == 0;
-    });
     const Setting held = servers[raw(index_)];
-    if (is_sealed && news.device == raw(index_) && news.founded == founded &&
+    if (is_genuine(news, index_, roots_) && news.founded == founded &&
         news.server.counter() > held.counter()) {
       own.send(Op::kCas, Cas{layout.servers.at(raw(index_)), held.bits(), news.server.bits()});
       fence_all_if_unnamed(own, layout);
@@ -87,11 +92,37 @@ std::vector<MoveNews> MoveNewsDesk::exchange(device::Lane lane, ByteView brought
 
   std::vector<MoveNews> known;
   for (size_t device = 0; device < kMaxDevices; ++device) {
-    if (servers[device].counter() <= 1) continue;  // a first server names itself under that
+    if (!is_of_a_move(servers[device])) continue;
     MoveNews& news = known.emplace_back(MoveNews{device, founded, servers[device]});
     news.seal = seal_of(news, roots_[0]);
   }
   return known;
+}
+
+DisplacementFile::DisplacementFile(const std::filesystem::path& folder, DeviceIndex index, const Key& root,
+                                   const std::optional<Key>& next_root, std::function<void()> check_folder)
+    : path_(folder / "moved"),
+      index_(index),
+      newest_root_(next_root.value_or(root)),
+      check_folder_(std::move(check_folder)) {
+  if (std::error_code missing; file_size(path_, missing) != sizeof(MoveNews)) return;
+  const auto news = read_as<MoveNews>(bytes_of_all(read_file(path_)));
+  if (is_genuine(news, index, std::array{root, newest_root_})) kept_ = {news.founded, news.server};
+}
+
+void DisplacementFile::keep(device::Displacement displacement, DeviceTime now) try {
+  if (displacement == kept_ || now < next_try_) return;
+  check_folder_();
+  if (displacement.server == Setting()) {
+    remove(path_);
+  } else {
+    MoveNews news{raw(index_), displacement.founded, displacement.server};
+    news.seal = seal_of(news, newest_root_);
+    replace_file(path_, text_of(bytes_of(news)));
+  }
+  kept_ = displacement;
+} catch (const std::runtime_error& error) {
+  if (std::exchange(next_try_, now + 1s) == DeviceTime()) spdlog::error("{}; trying again", error.what());
 }
 
 }  // namespace tenure::server

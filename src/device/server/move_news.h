@@ -23,4 +23,24 @@ class MoveNewsDesk {
   const std::array<Key, 2> roots_;
 };
 
+// Keeps such news of the server itself beside its log. Without it, managers that have lost their disks and
+// have its address could found a second pool on it after a reboot. The seal tells another pool's file.
+class DisplacementFile {
+ public:
+  DisplacementFile(const std::filesystem::path& folder, DeviceIndex index, const Key& root,
+                   const std::optional<Key>& next_root, std::function<void()> check_folder);
+
+  device::Displacement kept() const { return kept_; }
+  // Call it often, from a thread that may wait for the disk.
+  void keep(device::Displacement displacement, DeviceTime now);
+
+ private:
+  const std::filesystem::path path_;
+  const DeviceIndex index_;
+  const Key newest_root_;
+  const std::function<void()> check_folder_;
+  device::Displacement kept_;
+  DeviceTime next_try_{};
+};
+
 }  // namespace tenure::server

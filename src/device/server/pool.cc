@@ -49,6 +49,8 @@ void repeat(const char* job, const std::stop_token& stop, const std::function<Du
 Pool::Pool(const PoolOptions& options)
     : last_writer_(log::last_writer(options.log, options.device.first_block, options.device.blocks)),
       clock_(resume_clock(device::kept_clock(options.device.memory), last_writer_)),
+      displacement_(options.log, options.server.index, options.server.root_key, options.server.next_root_key,
+                    options.check_log_folder),
       server_(complete(options.server)),
       device_(complete(options), device_now()),
       log_(
@@ -187,6 +189,7 @@ device::DeviceOptions Pool::complete(const PoolOptions& options) {
     return memory_left(MemoryLimit::kHard, counts_against_limits(file) ? resident : 0);
   };
   device.milestone_key = options.server.root_key;
+  device.displacement = displacement_.kept();
   device.clock = device_now;
   device.clock_origin = clock_.origin;
   if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;
@@ -197,6 +200,7 @@ void Pool::save_log(const std::stop_token& stop) {
   repeat(
       "log", stop,
       [&] {
+        displacement_.keep(device_.displacement(), device_now());
         size_t saved = 0;
         do {
           saved = device_.drain_log(*log_, device_now());
