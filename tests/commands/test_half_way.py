@@ -1,11 +1,14 @@
 """A command that fails half-way says what it did, and running it again finishes the job."""
 
+import os
+import signal
+
 import pytest
 from test_membership_checks import started
 from test_up_endings import kill_and_await_the_next
 
 from faults import dead
-from harness import is_kept, kept_claim, wait_until
+from harness import is_kept, is_running, kept_claim, wait_until
 from monitoring import problems
 from supervised import end_supervisor
 
@@ -51,15 +54,18 @@ def test_a_hosts_drain_follows_its_folder(configure, other):
         assert drain.wait(timeout=60) == 0
 
 
-@pytest.mark.parametrize("managers", [3, 1])
-def test_a_takeover_that_cannot_start_one_device_leaves_the_other_serving(configure, managers):
+@pytest.mark.parametrize(("managers", "agent_stops"), [(3, False), (1, False), (1, True)])
+def test_a_takeover_that_cannot_start_one_device_leaves_the_other_serving(configure, managers, agent_stops):
     cluster = configure(hosts=1, devices=2, size="2GiB", managers=managers).up()
     worker, file = cluster.connect(0), cluster.dir / "cluster.toml"
     claims = sorted((worker.claim(400, timeout=30) for _ in range(2)), key=lambda claim: claim.blocks[0])
     for claim in claims:
         claim.write(0, b"kept", timeout=30)
-    good = file.read_text()
+    good, agent = file.read_text(), cluster.host(0)["pid"]
     end_supervisor(cluster)
+    if agent_stops:
+        os.kill(agent, signal.SIGTERM)
+        wait_until(lambda: not is_running(agent))
     file.write_text('"2 GiB"'.join(good.rsplit('"1 GiB"', 1)))
     assert "device 1 could not start" in cluster.tenure("up", "--detach", check=False).stderr
     assert is_kept(claims[0])

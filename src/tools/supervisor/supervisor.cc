@@ -150,10 +150,9 @@ Supervisor::Supervisor(cluster::Config config)
   took_over_ = !pids_.processes.empty();
   if (took_over_)
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", pids_.processes.size());
-  // Managers would fence the host of an agent that has died.
-  const bool has_agents = std::ranges::all_of(
-      config_.hosts, [this](const auto& host) { return pids_.agent(host.head).has_value(); });
-  stop_each([=](DaemonId daemon) { return !has_agents || daemon.kind == Kind::kDevice; });
+  starts_agents_first_ = std::ranges::any_of(
+      pids_.processes, [](const auto& entry) { return entry.first.kind == Kind::kManager; });
+  stop_each([](DaemonId daemon) { return daemon.kind == Kind::kDevice; });
   pids_.processes[{Kind::kSupervisor}] = cluster::Process::of(getpid());
   adopt_config();
 }
@@ -161,7 +160,10 @@ Supervisor::Supervisor(cluster::Config config)
 Supervisor::~Supervisor() {
   // Workers were being served, and should go on. Managers would fence a host whose agent could not start.
   const bool has_failed_takeover = took_over_ && phase_ != Phase::kRunning && std::uncaught_exceptions() > 0;
-  const bool keeps_managers = has_former_managers();
+  const bool keeps_managers =
+      has_former_managers() && std::ranges::all_of(config_.hosts, [this](const auto& host) {
+        return pids_.agent(host.head).has_value();
+      });
   try {
     stop_each([=](DaemonId daemon) {
       return !has_failed_takeover || (daemon.kind == Kind::kManager && !keeps_managers);
@@ -182,7 +184,7 @@ bool Supervisor::has_former_managers() const {
 
 void Supervisor::enter(Phase phase) {
   if (phase_ == Phase::kStartingDevices)
-    stop_each([](DaemonId daemon) { return daemon.kind != Kind::kDevice; });
+    stop_each([this](DaemonId daemon) { return !supervised_.at(daemon).child; });
   phase_ = phase;
   if (phase == Phase::kRunning) disk_.lose_patience();
 }
@@ -322,11 +324,14 @@ void Supervisor::tend(Instant now) {
     if (const auto* device = device_of(config_, daemon)) entry.memory.follow(*device);
     if (const auto status = entry.child ? entry.child->poll() : std::nullopt)
       ended(daemon, entry, *status, now);
-    const bool may_start = daemon.kind == Kind::kDevice || phase_ != Phase::kStartingDevices;
+    const bool may_start = daemon.kind == Kind::kDevice || phase_ != Phase::kStartingDevices ||
+                           (daemon.kind == Kind::kAgent && starts_agents_first_ && !pids_.find(daemon));
     if (!entry.child && may_start && now >= entry.start) due.push_back(daemon);
   }
   // Managers last, or they would count the silence of hosts whose agents are yet to be started.
   std::ranges::stable_partition(due, [](DaemonId daemon) { return daemon.kind != Kind::kManager; });
+  if (phase_ == Phase::kStartingDevices)  // those that were left count it once a device answers
+    std::ranges::stable_partition(due, [](DaemonId daemon) { return daemon.kind == Kind::kAgent; });
   for (const DaemonId daemon : due) launch(daemon, supervised_.at(daemon), now);
   if (!due.empty() && folder_is_usable_) remember_keys();
 }

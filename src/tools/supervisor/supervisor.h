@@ -21,7 +21,8 @@ class Supervisor {
   ~Supervisor();
 
   // Only devices are started at first: whoever answers in their place must not meet our agents and managers.
-  // Those that were left run on until then, since a lone manager that restarts needs every device.
+  // Those that were left run on until then, since a lone manager that restarts needs every device. Such a
+  // manager would fence the host of an agent that is missing, so that one is then started at once.
   enum class Phase : uint8_t { kStartingDevices, kStartingAll, kRunning };
   void enter(Phase phase);
 
@@ -64,6 +65,7 @@ class Supervisor {
   const cluster::Path default_runtime_;
   const uint32_t pool_name_;
   bool took_over_ = false;
+  bool starts_agents_first_ = false;
   bool folder_is_usable_ = true;
   StandIn stand_in_{default_runtime_};
   std::string text_;  // of the cluster.toml that was last adopted
