@@ -72,17 +72,24 @@ Report audit_log(const log::Place& place) { return Audit(place).finish(); }
 Report follow_log(const log::Place& place, const std::stop_token& stop,
                   const std::function<void(const Report&)>& progress) {
   Audit audit(place);
-  for (Instant next_call{}; !stop.stop_requested();) {
-    if (!audit.step()) {
-      std::this_thread::sleep_for(10ms);
-      audit.refresh();
+  try {
+    for (Instant next_call{}; !stop.stop_requested();) {
+      if (!audit.step()) {
+        std::this_thread::sleep_for(10ms);
+        audit.refresh();
+      }
+      if (const Instant now = std::chrono::steady_clock::now(); progress && now >= next_call) {
+        progress(audit.report());
+        next_call = now + 100ms;
+      }
     }
-    if (const Instant now = std::chrono::steady_clock::now(); progress && now >= next_call) {
-      progress(audit.report());
-      next_call = now + 100ms;
-    }
+    return audit.finish();
+  } catch (const std::runtime_error& error) {
+    Report report = audit.report();
+    report.caught_up = false;
+    report.cut_short = error.what();
+    return report;
   }
-  return audit.finish();
 }
 
 }  // namespace tenure::audit

@@ -58,13 +58,13 @@ DeviceAudit audit_device(const Common& common, const AuditOptions& options, Devi
                          const cluster::Config& config, const std::stop_token& stop) {
   DeviceAudit result{.device = device, .set_aside = log::logs_set_aside(config.devices[raw(device)].log)};
   const auto progress = [&](const audit::Report& so_far) {
-    result.report.findings.violation_count = so_far.findings.violation_count;  // in case the device goes
     if (!common.json) show_violations(result, so_far.findings);
   };
   try {
     const log::Place place = options.follow ? await_log(config, device, stop) : find_log(config, device);
     result.report = options.follow ? audit::follow_log(place, stop, progress) : audit::audit_log(place);
-    result.is_the_pools = is_the_pools(device, place);  // last, since the device may have moved meanwhile
+    // Last, since the device may have moved meanwhile.
+    if (result.report.cut_short.empty()) result.is_the_pools = is_the_pools(device, place);
   } catch (const std::runtime_error& error) {
     result.error = error.what();
   }
@@ -150,7 +150,9 @@ void print_text(DeviceAudit& result) {
   if (report.awaiting_sweep != 0) {
     fmt::print("  {} blocks await a sweep, and are not yet overdue\n", report.awaiting_sweep);
   }
-  if (!report.caught_up) {
+  if (!report.cut_short.empty()) {
+    fmt::print("  Any later records are missing: {}\n", report.cut_short);
+  } else if (!report.caught_up) {
     fmt::print("  The device seems to be stalled, so its newest records may be missing\n");
   }
 }
@@ -171,20 +173,22 @@ nlohmann::json to_json(const DeviceAudit& result) {
   for (const audit::LogGap& gap : report.gaps) {
     gaps.push_back({{"after", time(gap.after)}, {"kind", name_of(gap.kind)}});
   }
-  return {{"device", raw(result.device)},
-          {"records", found.records},
-          {"from", time(found.first)},
-          {"to", time(found.last)},
-          {"from_start", report.from_start},
-          {"caught_up", report.caught_up},
-          {"rejections", found.rejections},
-          {"fences", found.fences},
-          {"slowest_fence_to_free_ms", millis(found.slowest_reclaim)},
-          {"awaiting_sweep", report.awaiting_sweep},
-          {"gaps", gaps},
-          {"set_aside", result.set_aside},
-          {"violations", found.violation_count},
-          {"first_violations", violations}};
+  nlohmann::json json = {{"device", raw(result.device)},
+                         {"records", found.records},
+                         {"from", time(found.first)},
+                         {"to", time(found.last)},
+                         {"from_start", report.from_start},
+                         {"caught_up", report.caught_up},
+                         {"rejections", found.rejections},
+                         {"fences", found.fences},
+                         {"slowest_fence_to_free_ms", millis(found.slowest_reclaim)},
+                         {"awaiting_sweep", report.awaiting_sweep},
+                         {"gaps", gaps},
+                         {"set_aside", result.set_aside},
+                         {"violations", found.violation_count},
+                         {"first_violations", violations}};
+  if (!report.cut_short.empty()) json["error"] = report.cut_short;
+  return json;
 }
 
 int run(const Common& common, const AuditOptions& options) {
