@@ -234,7 +234,7 @@ def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):
 def test_a_pool_that_awaits_its_policy_is_not_said_to_have_none(configure):
     cluster = configure()
     cluster.devices[0].start()
-    wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+    wait_until(lambda: cluster.tenure("status", check=False).stdout)
     for words in (["quota"], ["quota", 0], ["silence"]):
         assert cluster.tenure(*words, check=False).returncode == 1
 

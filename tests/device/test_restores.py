@@ -154,7 +154,7 @@ def test_a_ban_that_succeeds_on_a_restored_device_holds(configure, tmp_path):
             snapshot.put_back()
             restored.wipe_disk()
             shutil.copytree(tmp_path / "manager", restored.disk)
-        wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+        wait_until(lambda: cluster.tenure("status", check=False).stdout)
         time.sleep(1.5)
         early = cluster.tenure("ban", 1, "--timeout", "2s", check=False)
         assert early.returncode == 1

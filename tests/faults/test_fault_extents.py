@@ -32,7 +32,7 @@ def turmoil(request, configure, transport):
             ):
                 time.sleep(chance.random() / 3)
                 daemon.restart()
-                wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+                wait_until(lambda: cluster.tenure("status", check=False).stdout)
         finally:
             stop.set()
 

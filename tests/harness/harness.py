@@ -326,7 +326,12 @@ class Cluster:
         return json.loads(self.tenure(*arguments, "--json", **options).stdout)
 
     def status(self):
-        return self.json("status")
+        done = self.tenure("status", "--json", check=False)
+        assert done.stdout, done.stderr
+        status = json.loads(done.stdout)
+        states = {device.get("state") for device in status["devices"]}
+        assert done.returncode == 0 or not states & {"serving", "draining"}, done.stderr
+        return status
 
     def host(self, head):
         """That head's entry in status()."""

@@ -27,7 +27,7 @@ def is_saved(done):
 
 def is_live(cluster, head):
     done = cluster.tenure("status", "--json", check=False)
-    return done.returncode == 0 and json.loads(done.stdout)["hosts"][head]["state"] == "live"
+    return done.stdout and json.loads(done.stdout)["hosts"][head]["state"] == "live"
 
 
 def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(configure, tmp_path):
@@ -49,7 +49,7 @@ def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(c
                 snapshot.put_back()
                 restored.wipe_disk()
                 shutil.copytree(tmp_path / "manager", restored.disk)
-        wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+        wait_until(lambda: cluster.tenure("status", check=False).stdout)
         ban = cluster.tenure("ban", 0, "--timeout", "5s", check=False)
     lifted = watch(lambda: is_live(cluster, 0), 8)
     assert not (ban.returncode == 0 and lifted), "a complete ban was lost"

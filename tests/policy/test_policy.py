@@ -18,7 +18,7 @@ def incarnations(cluster, head):
 def wait_for_host(cluster, head, **fields):
     def matches():
         done = cluster.tenure("status", "--json", check=False)
-        hosts = json.loads(done.stdout)["hosts"] if done.returncode == 0 else []
+        hosts = json.loads(done.stdout)["hosts"] if done.stdout else []
         return any(host["head"] == head and fields.items() <= host.items() for host in hosts)
 
     wait_until(matches, what=f"head {head} has {fields}")
@@ -26,7 +26,7 @@ def wait_for_host(cluster, head, **fields):
 
 def device_states(cluster):
     done = cluster.tenure("status", "--json", check=False)
-    return [device["state"] for device in json.loads(done.stdout)["devices"]] if done.returncode == 0 else []
+    return [device["state"] for device in json.loads(done.stdout)["devices"]] if done.stdout else []
 
 
 def wipe(device):

@@ -201,9 +201,7 @@ def test_what_a_release_stored_opens(configure, release, tmp_path):
         daemon.kill()
 
     def has_the_policy():
-        status = wait_until(
-            lambda: cluster.tenure("status", check=False).returncode == 0 and cluster.status()
-        )
+        status = wait_until(lambda: cluster.tenure("status", check=False).stdout and cluster.status())
         states = [status["hosts"][2]["state"], status["devices"][1]["state"]]
         wanted = ["banned", "draining" if draining else "serving"]
         return (status["silence_s"], status["hosts"][1]["quota"], states) == (3600, 32, wanted)
@@ -281,7 +279,7 @@ def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, m
             daemon.kill()
         for daemon in getattr(cluster, kind):
             start_upgraded(daemon)
-        wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+        wait_until(lambda: cluster.tenure("status", check=False).stdout)
         wait_until(lambda: cluster.status()["unreachable"] == [])
         assert [host["state"] for host in cluster.status()["hosts"][1:]] == ["banned"] * 2
     assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
