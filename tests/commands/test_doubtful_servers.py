@@ -20,12 +20,15 @@ def assert_none_answers(rack, state, block):
     questions += [
         f"extent release --host h0 --range {block}-{block}",
         "extent add --host h0 --tag t --size 2MiB",
+        "status",
+        "status --json",
     ]
     with ThreadPoolExecutor(len(questions)) as pool:
         answers = pool.map(lambda words: rack.tenure(*words.split(), check=False), questions)
     done = dict(zip(questions, answers, strict=True))
     assert {words: each.returncode for words, each in done.items()} == dict.fromkeys(questions, 1)
     assert ("is not sure" if state == "waiting" else "is unknown") in done[questions[0]].stdout
+    assert "0 B free" not in done["status"].stdout
     status = rack.status()
     assert (status["left_out"], status["free"], status["hosts"][0]["state"]) == ([0], 0, "unknown")
     assert status["unreachable"] == []
