@@ -7,4 +7,7 @@
 - **Cost.** None.
 - **Missed at first.** A pool's only device that rebooted with another clock had none to be compared with, and kept the old end. Each manager now also keeps the end by its own steady clock.
   If all managers restart too, no clock has run through the outage, and only the wall's can say how long it was.
+- **Why that stays.** A manager could store the end by its own wall clock. Suppose that after such an outage the device's clock has gained an hour on the manager's. Either the outage was short and the device's clock jumped, or it took an hour and the manager's clock stood still.
+  Every disk and both clocks read the same in the two cases, and a suspension of 15 minutes must go on in one and be over in the other. So any rule is wrong in one of them, and on one machine there is no second clock at all. The device's clock is kept, since its log stops it from going back, so a suspension that is over stays over.
+  `Quorum.ExpectedToFailASuspensionKeepsItsLengthThoughAllRestartWithAnotherClock` shows it.
 - **Tests.** `LaggingDevice.GetsASuspensionsEndByItsOwnClock`, and `Quorum.ASuspensionKeepsItsLengthThoughTheOnlyDeviceRebootsWithAnotherClock`.

@@ -77,6 +77,19 @@ def test_commands_succeed_over_a_distant_link(from_afar, commands):
         assert from_afar(command).returncode == 0
 
 
+@pytest.mark.long
+def test_commands_do_not_call_a_very_distant_device_silent(one_cluster, from_afar, monkeypatch):
+    monkeypatch.setitem(globals(), "ONE_WAY", 0.4)
+    one_cluster.connect(0)
+    for command in (
+        "status",
+        "extent add --head 0 --size 8MiB --tag t",
+        "extent list",
+        "extent release --head 0 --tag t",
+    ):
+        assert from_afar(command).returncode == 0
+
+
 def test_a_missing_manager_is_still_named_over_a_distant_link(one_cluster, from_afar):
     for manager in one_cluster.managers:
         manager.kill()

@@ -1,16 +1,24 @@
 """A command that fails half-way says what it did, and running it again finishes the job."""
 
+import contextlib
+import copy
+import functools
+import itertools
 import os
+import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from test_doubtful_servers import await_state, start_spare
 from test_membership_checks import started
 from test_up_endings import kill_and_await_the_next
 
 from faults import dead
-from harness import is_kept, is_running, kept_claim, wait_until
+from harness import command, is_kept, is_running, kept_claim, wait_until
 from monitoring import problems
 from supervised import end_supervisor
+from wiretap import Wiretap
 
 
 def names(cluster):
@@ -80,3 +88,132 @@ def test_a_takeover_that_follows_a_removal_still_restarts_daemons(configure):
     cluster.tenure("host", "remove", 1)
     cluster.up()
     kill_and_await_the_next(cluster, cluster.host(0)["pid"])
+
+
+@pytest.mark.release_only
+def test_a_move_names_each_party_that_it_lacks_and_can_be_run_again(start_rack, configure):
+    rack = start_rack()
+    shutil.copytree(rack.admin, rack.top / "before")
+    move = ["device", "move", 0, "--from", start_spare(rack, configure())]
+    for away, told in ("spare", "start the device's new"), ("d0", "--force"), ("m0", "move is unfinished"):
+        await_state(rack, "unnamed")
+        wait_until(lambda: rack.status(at="before"))
+        with dead(rack.daemons[away]):
+            done = rack.tenure(*move, check=False)
+        assert (done.returncode, told in done.stderr) == (1, True), done.stderr
+    rack.tenure(*move, "--timeout", "60s")
+    assert rack.status(at="before")["devices"][0]["state"] == "unnamed"
+    await_state(rack, "serving")
+
+
+class Cutter(Wiretap):
+    """For a copy of the cluster's folder, the last device goes away once it has got so many requests."""
+
+    def __init__(self, cluster, folder, requests):
+        shutil.copytree(cluster.dir / "keys", folder / "keys")
+        shutil.copy(cluster.dir / "cluster.toml", folder)
+        copied = copy.copy(cluster)
+        copied.dir, self.left = folder, requests
+        super().__init__(copied, len(cluster.devices) - 1)
+
+    def trap_for(self, link, frame):
+        with self.lock:
+            self.left -= 1
+            if self.left < 0:
+                raise EOFError
+
+
+def cut_short(cluster, tmp_path, requests, words):
+    folder = tmp_path / f"cut-{requests}"
+    with contextlib.closing(Cutter(cluster, folder, requests)) as cutter:
+        return command(folder, *words.split(), check=False), cutter.left < 0
+
+
+def cut_at_each_step(cluster, tmp_path, at_once, prepare):
+    """Gives each step, prepare()'s command for it, and the result. Many wait for seconds, so they overlap."""
+    for first in itertools.count(step=at_once):
+        steps = range(first, first + at_once)
+        commands = [prepare(step) for step in steps]
+        with ThreadPoolExecutor(at_once) as threads:
+            tries = list(threads.map(functools.partial(cut_short, cluster, tmp_path), steps, commands))
+        yield from zip(steps, commands, (done for done, _ in tries), strict=True)
+        if not tries[-1][1]:
+            return
+
+
+@pytest.mark.release_only
+def test_an_add_that_loses_its_device_at_any_step_says_if_it_may_have_offered(configure, tmp_path):
+    cluster = configure().start()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    add = "extent add --head 0 --size 8MiB --tag t --deadline 1h --id {}".format
+    for step, words, done in cut_at_each_step(cluster, tmp_path, 32, add):
+        is_offered = str(step) in [extent["id"] for extent in cluster.json("extent", "list")["extents"]]
+        says_so = done.returncode == 0 or "may have been made" in done.stderr
+        assert is_offered <= says_so <= (step > 0), done.stderr
+        cluster.tenure(*words.split())
+    assert cluster.status()["offered"] == 4 * (step + 1)
+
+
+@pytest.mark.release_only
+def test_a_release_that_loses_a_device_at_any_step_says_if_it_may_have_asked(configure, tmp_path):
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    worker = cluster.connect(0)
+    for step in itertools.count():
+        claims = [worker.claim(600, wait=True, timeout=30) for _ in range(2)]
+        words = "extent release --head 0 --range 0-2047"
+        done, was_cut = cut_short(cluster, tmp_path, step, words)
+        if not was_cut:
+            break
+        assert done.returncode == 1
+        assert "been asked" in done.stderr or not cluster.json("extent", "list")["releases"], done.stderr
+        assert cluster.json(*words.split())["outstanding"] == 1200
+        cluster.tenure("fence", 0, "--timeout", "60s")  # which ends the requests
+        wait_until(lambda step=step: cluster.host(0)["incarnations"] == [step + 2] * 2)
+        assert not any(claim.release(timeout=30) for claim in claims)
+    assert (done.returncode, step > 5) == (0, True)
+
+
+@pytest.mark.release_only
+def test_a_reclaim_that_loses_a_device_at_any_step_says_what_is_left(configure, tmp_path):
+    cluster = configure(hosts=10, size="128MiB").start()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+
+    def prepare(step):
+        cluster.tenure(
+            "extent", "add", "--head", step % 10, "--size", "2MiB", "--tag", "t", "--deadline", "1h"
+        )
+        return f"extent reclaim --head {step % 10}"
+
+    for step, words, done in cut_at_each_step(cluster, tmp_path, 10, prepare):
+        if done.returncode != 0:
+            assert "again" in done.stderr or "will finish" in done.stderr, done.stderr
+            cluster.tenure(*words.split())
+        cluster.wait_attached(step % 10)
+        assert [cluster.host(step % 10)[count] for count in ("offered", "awaiting_sweep")] == [0, 0]
+
+
+@pytest.mark.release_only
+def test_a_down_that_cannot_free_the_memory_says_so_and_can_be_run_again(configure, tmp_path):
+    cluster = configure()
+    way = tmp_path / "way"
+    cluster.runtime.mkdir(exist_ok=True)
+    way.symlink_to(cluster.runtime)
+    cluster.set_config("device", 0, memory=str(way / "device-0.memory"))
+    agent = cluster.up().host(0)["pid"]
+    end_supervisor(cluster)
+    way.unlink()
+    way.symlink_to(way)
+    done = cluster.tenure("down", check=False)
+    way.unlink()
+    way.symlink_to(cluster.runtime)
+    assert (done.returncode, is_running(agent), cluster.devices[0].memory.exists()) == (1, False, True)
+    assert "have stopped" in done.stderr and "again" in done.stderr
+
+    cluster.devices[0].start()
+    wait_until(lambda: cluster.tenure("status", check=False).stdout)
+    done = cluster.tenure("down", check=False)
+    assert (done.returncode, "Once that has stopped" in done.stderr) == (1, True)
+    cluster.devices[0].stop()
+    cluster.tenure("down")
+    assert not cluster.runtime.exists()

@@ -40,6 +40,9 @@ class ExtentOperator {
 
   Task<Listing> list();
 
+  // What a call that fails or is given up now has done, as a sentence. Empty if it has changed nothing.
+  std::string_view done_so_far() const { return done_so_far_; }
+
   [[noreturn]] static void unreachable(size_t device, Status why = Status::kBroken);
   static void require_all(const control::PoolStatus& status);
 
@@ -84,6 +87,7 @@ class ExtentOperator {
   control::Operator& pool_;
   const size_t devices_;
   const ManagersKey key_;
+  std::string_view done_so_far_;
 };
 
 }  // namespace tenure::extents

@@ -12,6 +12,8 @@ namespace tenure {
 namespace {
 
 constexpr Duration kReleasePoll = 10ms;
+// Of a release. A silent device ends it much sooner.
+constexpr Duration kLongestStep = control::Operator::kLongestOvertime;
 
 template <typename T>
 Task<bool> done(Task<T> task) {
@@ -36,10 +38,13 @@ struct Fabric::Parts {
   explicit Parts(const std::filesystem::path& directory) : client(loop, cluster::load_config(directory)) {}
 
   template <typename T>
-  T run(Task<T> task, Timeout timeout) {
+  T run(const Call& call, Task<T> task, Timeout timeout) try {
     std::optional<T> result = loop.run(control::within(loop, checked_timeout(timeout), std::move(task)));
     if (!result) unavailable(std::string("timed out: ").append(explain(Status::kBroken))).raise();
     return std::move(*result);
+  } catch (const Unavailable& error) {
+    if (call.extents.done_so_far().empty()) throw;
+    unavailable(std::string(error.what()).append(". ").append(call.extents.done_so_far())).raise();
   }
 
   net::Loop loop;
@@ -53,16 +58,16 @@ Fabric::~Fabric() = default;
 
 Extent Fabric::add(const std::string& host, const AddOrder& order, Timeout timeout) {
   Call call(parts_->client);
-  return parts_->run(call.extents.add(call.head(host), order, checked_timeout(timeout) / 2), timeout);
+  return parts_->run(call, call.extents.add(call.head(host), order, checked_timeout(timeout) / 2), timeout);
 }
 
 uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Timeout wait) {
   Call call(parts_->client);
   const Head head = call.head(host);
   const Instant until = parts_->loop.now() + checked_timeout(wait);
-  const auto posted = parts_->run(call.extents.request_release(head, order), kDefaultTimeout);
+  const auto posted = parts_->run(call, call.extents.request_release(head, order), kLongestStep);
   for (;;) {
-    const BlockCount left = parts_->run(call.extents.outstanding(head, posted), kDefaultTimeout);
+    const BlockCount left = parts_->run(call, call.extents.outstanding(head, posted), kLongestStep);
     if (left == 0 || parts_->loop.now() >= until) return left;
     std::this_thread::sleep_for(kReleasePoll);
   }
@@ -71,6 +76,7 @@ uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Tim
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   Call call(parts_->client);
   const Head head = call.head(host);
+  call.view->pool.forgo_overtime();
   const control::PoolStatus status = parts_->loop.run(call.view->pool.status(checked_timeout(timeout)));
   extents::ExtentOperator::require_all(status);
   uint64_t held = 0;
@@ -83,12 +89,12 @@ uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
 
 void Fabric::reclaim(const std::string& host, Timeout timeout) {
   Call call(parts_->client);
-  parts_->run(done(call.extents.reclaim(call.head(host))), timeout);
+  parts_->run(call, done(call.extents.reclaim(call.head(host))), timeout);
 }
 
 Listing Fabric::list(Timeout timeout) {
   Call call(parts_->client);
-  return parts_->run(call.extents.list(), timeout);
+  return parts_->run(call, call.extents.list(), timeout);
 }
 
 }  // namespace tenure

@@ -73,6 +73,7 @@ Task<> ExtentOperator::withdraw_by_tag(Head head, std::string tag, OffersSeen& f
       if (!offer.is_open() || !first_seen.contains({found.device, offer.terms.deadline})) continue;
       control::ManagerPort& on = pool_.port(found.device);
       bool withdrawn = false;
+      done_so_far_ = "Open offers under that tag may have been withdrawn; ask again";
       if (offer.state.stage() == OfferStage::kReady)
         withdrawn = co_await offers::withdraw(on.reader, on.layout, offer);
       unsettled |= !withdrawn;
@@ -156,6 +157,8 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
   for (Posted& posted : planned) {
     control::ManagerPort& on = pool_.port(posted.device);
     if (!order.tag.empty()) co_await offers::make_room_in_inbox(on.reader, on.layout, head);
+    done_so_far_ =
+        "The host may have been asked; see `tenure extent list` and `tenure status` before you ask again";
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
     if (status == Status::kOk) continue;
@@ -164,8 +167,10 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
                                        request.until);
     }
     if (status != Status::kQuota) unreachable(raw(posted.device));
+    done_so_far_ = {};
     unavailable("the host has too many release requests standing; wait for some to end").raise();
   }
+  done_so_far_ = "The host has been asked, and `tenure extent list` shows what is outstanding";
   // An accept that timed out may have put its offer back meanwhile. One that does so later sees the request.
   if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
   if (!order.tag.empty() && !planned.empty()) {
@@ -254,7 +259,11 @@ Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request 
 }
 
 Task<> ExtentOperator::reclaim(Head head) {
+  done_so_far_ = "The host may have been fenced; reclaim again";
   const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
+  done_so_far_ = outcome.complete()
+                     ? "The host is fenced, but not all of its blocks may be free yet; reclaim again"
+                     : "";
   if (!outcome.complete()) unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {
     if (port(device).site.removed) continue;

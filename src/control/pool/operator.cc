@@ -12,7 +12,6 @@ namespace tenure::control {
 namespace {
 
 constexpr Duration kRetry = 50ms;
-constexpr Duration kLongestOvertime = 60s;
 constexpr int kReadingsToAnswer = 16;  // a manager answers only once it has settled with the slowest device
 
 using Copies = std::vector<Replica>;
@@ -92,11 +91,6 @@ class FenceOrder {
   const Instant began_ = runtime_.now();
   std::vector<Target> targets_;
 };
-
-Task<bool> end_of(Task<bool>& task) {
-  const bool result = co_await task;
-  co_return result;
-}
 
 }  // namespace
 
@@ -282,7 +276,7 @@ Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {
   ChangeOutcome outcome;
   for (const unsigned device : cluster::in_pool(replicas_.sites()))
     outcome.unreached.push_back({DeviceIndex{} + device});
-  const Instant last = runtime_.now() + timeout + kLongestOvertime;
+  const Instant last = runtime_.now() + timeout + overtime_;
   Task<bool> pursuit = pursue(replicas_, std::move(what), outcome);
   for (Instant gives_up = runtime_.now() + timeout;;) {
     Task<std::optional<bool>> wait = within(runtime_, kRetry, end_of(pursuit));

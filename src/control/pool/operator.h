@@ -3,9 +3,10 @@
 //   control::Operator op(loop, config);
 //   const control::ChangeOutcome outcome = loop.run(op.fence(Head{3}));
 //
-// Every call ends by its timeout, and says which devices it could not reach. A change takes dozens of round
-// trips, so its timeout counts from when it was last unhindered, for up to a minute more. Calls may overlap,
-// and must end or be destroyed before the Operator is. A value out of range is std::invalid_argument.
+// Every call ends by its timeout, and says which devices it could not reach. A change or a status takes many
+// round trips, so its timeout counts from when it was last unhindered, for up to a minute more. Calls may
+// overlap, and must end or be destroyed before the Operator is. A value out of range is
+// std::invalid_argument.
 #pragma once
 
 #include "control/pool/pursuit.h"
@@ -50,11 +51,15 @@ struct PoolStatus {
 class Operator {
  public:
   static constexpr Duration kTimeout = 5s;
+  static constexpr Duration kLongestOvertime = 60s;
   static constexpr Duration kTimeToCatchUp = 3s;
 
   Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key);
   Operator(Runtime& runtime, const cluster::Config& config)
       : Operator(runtime, sites_of(config), config.managers_key()) {}
+
+  // For a caller whose timeouts must hold even while a distant device answers.
+  void forgo_overtime() { overtime_ = 0s; }
 
   // Reads try once, so a device that refuses connections costs no wait.
   // Only a server that may answer for the pool (witness.h) is believed. One that has just started gets time.
@@ -118,6 +123,7 @@ class Operator {
 
   Runtime& runtime_;
   Replicas replicas_;
+  Duration overtime_ = kLongestOvertime;
   std::map<DeviceIndex, Instant> waiting_since_;  // when each server that has not caught up was first seen so
   Setting overruled_;                             // a removal's drain up to this one may be changed
 };

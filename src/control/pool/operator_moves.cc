@@ -64,6 +64,7 @@ Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string
   };
   Task<ChangeOutcome> first = change(naming(device, leaving), timeout);
   ChangeOutcome left = co_await first;
+  left.is_half_a_move = !is_needless;
   if (!left.saved) co_return left;
   if (must_stop) {
     Policy policy;
@@ -80,6 +81,7 @@ Task<ChangeOutcome> Operator::move(DeviceIndex device, std::optional<std::string
   Task<ChangeOutcome> second =
       change(naming(device, [name](Setting /*named*/) { return raw(name); }), timeout);
   ChangeOutcome outcome = co_await second;
+  outcome.is_half_a_move = !outcome.recorded;
   co_return outcome;
 }
 

@@ -226,6 +226,8 @@ std::string ChangeOutcome::shortfall() const {
     text += fmt::format(", and the change waits for {}; start every manager that `tenure health` names. ",
                         managers_needed);
   }
+  if (is_half_a_move)
+    return text + "The move is unfinished, and the device may have no server in use; run the command again.";
   if (!recorded) return text + "No device is known to have the change; run the command again.";
   if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
   if (unallotted && unreached.empty())

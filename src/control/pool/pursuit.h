@@ -12,11 +12,12 @@ struct Unreached {
 
 struct ChangeOutcome {
   std::vector<Unreached> unreached;
-  bool recorded = false;    // some device has it, so managers finish it when the others return
-  bool saved = false;       // most managers' disks have it too, or it needs none
-  bool unallotted = false;  // a quota that the devices' allotments may not follow yet
-  bool unhindered = false;  // every device, and enough managers, have answered so far
-  bool replaced = false;    // another change of that setting has outranked it, so it has ended
+  bool recorded = false;        // some device has it, so managers finish it when the others return
+  bool saved = false;           // most managers' disks have it too, or it needs none
+  bool unallotted = false;      // a quota that the devices' allotments may not follow yet
+  bool unhindered = false;      // every device, and enough managers, have answered so far
+  bool is_half_a_move = false;  // the old server may have stopped, and the new one is not named
+  bool replaced = false;        // another change of that setting has outranked it, so it has ended
   // While it waits for managers: how many must answer, and how many have.
   unsigned managers_needed = 0;
   unsigned managers_heard = 0;

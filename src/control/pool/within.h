@@ -33,4 +33,11 @@ Task<std::optional<T>> within(Runtime& runtime, Duration limit, Task<T> task) {
   co_return result;
 }
 
+// For within(), if the task should outlast the limit.
+template <typename T>
+Task<T> end_of(Task<T>& task) {
+  T result = co_await task;
+  co_return result;
+}
+
 }  // namespace tenure::control

@@ -224,6 +224,32 @@ TEST_F(Quorum, NoFaultsUndoACompleteChange) {
   EXPECT_GT(judged, 100);
 }
 
+TEST_F(Quorum, AStatusWaitsForADistantDeviceOnlyWhileThatAnswers) {
+  begin(1);
+  rig.worker(1);
+  pool.lag[0] = 900ms;
+  control::Operator op(pool, pool.sites, {});
+  EXPECT_TRUE(pool.run(op.status()).unreached.empty());
+  Task<control::PoolStatus> reading = op.status();
+  pool.pass(2s);
+  pool.down[0] = true;
+  pool.pass(control::Operator::kTimeout);
+  ASSERT_FALSE(reading.running());
+  EXPECT_FALSE(reading.result().reached_any());
+}
+
+// A known issue.
+TEST_F(Quorum, ExpectedToFailASuspensionKeepsItsLengthThoughAllRestartWithAnotherClock) {
+  begin(1);
+  ASSERT_TRUE(run(&control::Operator::suspend_silence, 15min).complete());
+  pool.clock_lead[0] = 1h;
+  wipe(0);
+  start(0);
+  ASSERT_EQ(attach_after(3s), Status::kOk);
+  const Duration left = pool.run(control::Operator(pool, pool.sites, {}).status()).suspension();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(left, 14min), "");
+}
+
 TEST(Answers, AManagerThatStartedAgainBetweenTwoAskingsDoesNotCount) {
   control::Answers first{{1, 0, 3}, {{{1, 11, 3, 1, 1}, {1, 12, 3, 1, 1}}}};
   control::Answers second = first;
@@ -270,6 +296,32 @@ TEST_F(Spare, ARepeatedMoveCostsNoClaim) {
   pool.rigs[1].attach(1);
   EXPECT_TRUE(move("0").complete() && move(std::nullopt).complete());
   EXPECT_TRUE(pool.rigs[1].record(1).tenancy.is_live());
+}
+
+TEST_F(Spare, AMoveThatDiesAtAnyStepLeavesAtMostOneServerAndCanBeRunAgain) {
+  pool.round_trip = 1ms;
+  const auto serves = [this](size_t server) {
+    return obstacle_in(pool.rigs[server].header()) == Status::kOk;
+  };
+  int trips = 0;
+  for (bool was_cut = true; was_cut; ++trips) {
+    const size_t old = trips % 2;
+    pool.sites[0].endpoint.address = std::to_string(1 - old);
+    start(0);
+    pool.pass(2s);
+    {
+      control::Operator op(pool, pool.sites, {});
+      const Task<control::ChangeOutcome> first = op.move(kFirst, std::to_string(old));
+      pool.pass(trips * pool.round_trip);
+      was_cut = first.running();
+    }
+    for (int look = 0; look < 100; ++look, pool.pass(20ms)) ASSERT_FALSE(serves(0) && serves(1)) << trips;
+    ASSERT_EQ(move(std::to_string(old)).shortfall(), "") << trips;
+    ASSERT_FALSE(serves(old)) << trips;
+    pool.pass(1s);
+    ASSERT_TRUE(serves(1 - old)) << trips;
+  }
+  EXPECT_GT(trips, 10);
 }
 
 TEST_F(Spare, AnOldServerThatIsOutOfReachNeedsForceAndStopsWhenItIsReached) {

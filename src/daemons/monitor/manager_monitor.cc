@@ -67,6 +67,7 @@ class ManagerSite {
     const DeviceTime began = std::chrono::system_clock::now();
     const Instant deadline = view->pool.runtime().now() + kStatusLimit;
     Picture picture;
+    view->pool.forgo_overtime();
     picture.status = co_await control::read_summary(*view, kStatusLimit);
     // A manager's own file need not have the latest members.
     for (control::DeviceSummary& device : picture.status.devices) device.former_members.clear();

@@ -62,8 +62,10 @@ int down(const Common& common, const std::optional<unsigned>& retired) {
       if (config.devices[index].removed) cluster::release_retired_memory(config, index);
     }
     cluster::release_memory(config);
-  } catch (const std::system_error&) {
-    throw;
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(fmt::format(
+        "{}. The daemons of `up` have stopped, but not all memory may be free; run the command again",
+        error.what()));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "{}. Once that has stopped, `down` ends every claim on this folder's devices and hosts. To free only "

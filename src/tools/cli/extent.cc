@@ -12,6 +12,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+// For calls that end by themselves when a device is silent, and take longer when it is distant.
+constexpr Timeout kLongestCall = control::Operator::kLongestOvertime;
+
 uint64_t parse_blocks(const std::string& size) {
   const uint64_t bytes = cluster::parse_size(size);
   if (bytes == 0 || bytes % kBlockBytes != 0) {
@@ -68,10 +71,19 @@ struct AddFlags {
   std::vector<std::string> ranges;
 };
 
+// An add waits for a device that falls silent, so its limit must suit the distance.
+Timeout time_to_add(const Common& common) {
+  constexpr int kReadingsOfAnAdd = 8;
+  Console console(common);
+  const Instant began = console.loop.now();
+  const bool is_whole = console.loop.run(console.pool.servers()).unreached.empty();
+  return kDefaultTimeout + (is_whole ? kReadingsOfAnAdd * (console.loop.now() - began) : 0s);
+}
+
 int add(const Common& common, const AddFlags& flags) {
   AddOrder order = flags.order;
   for (const std::string& range : flags.ranges) order.ranges.push_back(parse_range(range));
-  const Extent extent = Fabric(common.dir).add(flags.host, order);
+  const Extent extent = Fabric(common.dir).add(flags.host, order, time_to_add(common));
   report(common, to_json(extent), to_text(extent));
   return 0;
 }
@@ -116,7 +128,7 @@ void declare_release(CLI::App& app, ReleaseFlags& flags) {
 // A device that is down must not keep the host from being fenced on the others.
 std::optional<uint64_t> count_held(Fabric& fabric, const std::string& host) {
   try {
-    return fabric.held_by(host);
+    return fabric.held_by(host, kLongestCall);
   } catch (const Unavailable&) {
     return std::nullopt;
   }
@@ -128,14 +140,14 @@ int reclaim(const Common& common, const std::string& host) {
   fmt::print(common.json ? stderr : stdout, "Host {} will lose {}.\n", host,
              blocks ? amount(*blocks) : "all its blocks");
   std::fflush(stdout);
-  fabric.reclaim(host);
+  fabric.reclaim(host, kLongestCall);
   report(common, {{"blocks", or_null(blocks)}}, "It is fenced, and they are free.");
   return 0;
 }
 
 int list(const Common& common) {
   Fabric fabric(common.dir);  // its links' troubles are forgotten with it
-  const Listing listing = fabric.list();
+  const Listing listing = fabric.list(kLongestCall);
   Json json = {{"extents", Json::array()}, {"releases", Json::array()}, {"unreachable", listing.unreached}};
   std::vector<std::string> lines;
   for (const Extent& extent : listing.extents) {
