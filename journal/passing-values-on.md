@@ -25,7 +25,11 @@ All but one of the options that were not chosen failed on paper.
 | What of a full pool? | Let heirs evict at full speed | They lose 64 MiB a batch, while the holder's blocks come free |
 | | Evict or drop a 256th, doubling at each standstill, and offer block by block | Built first. Over 2,000 of 2,048 values stay, but not the hottest |
 | | Move the hot values of those blocks into the places of the coldest | It still drops as many, and each move races with deletes |
-| | **An heir keeps that 256th in its own memory until the end** | All 2,048 stay |
+| | An heir keeps that 256th in its own memory until the end | Built second. All 2,048 stay, but those miss meanwhile, and [any upset loses them uncounted](bugs/values-in-an-heirs-hand-are-lost.md) |
+| | Give the blocks themselves to the heir | It would lose nothing. The heir would have to adopt entries, capacities and private neighbours with them, and both sides be readable in between |
+| | **Empty the block whose last use is longest ago, and widen the way later** | 2,040 of 2,048 stay, and all of the hottest tenth. It is how a cache makes room for any other host |
+| What if others take the freed blocks? | Go on making way | All values are dropped |
+| | **Heirs then demand their shares** | The holder infers it from the blocks freed and the bytes taken. 265 to 569 of 814 values stay, as the heir's share allows |
 
 `Will` has these rules and no I/O, so a seeded test drives it against real stores. `test_drain_ledger.py` does the like on real processes.
 

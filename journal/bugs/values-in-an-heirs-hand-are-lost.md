@@ -1,12 +1,19 @@
-# Values in an heir's hand are lost if it restarts, or is drained too
+# Values in an heir's hand were lost if it restarted, or was drained too
 
-- **Open.** Found by a model that tested the fix of [a full pool's drain](full-pool-drain-loses-hot-values.md). Before that fix such a drain always lost them.
-- **How it shows.** 32 of 4,000 values were gone. After a restart the drain exited with 0, and no count had them.
-- **Cause.** `Heir::run` ends without storing what it has in hand, and a drained heir may store nothing.
-- **Fixes to try.** Store them before the keeper stops. Let a drained heir offer them on.
-- **Test.** `test_an_heirs_restart_costs_a_full_pools_drain_nothing` is expected to fail.
+- **Found by** a model that tested the fix of [a full pool's drain](full-pool-drain-loses-hot-values.md).
+- **How it showed.** 32 of 4,000 values were gone. After a restart the drain exited with 0, and no count had them. A drain that was called off lost 6 of 400. With no upset, those values missed until the end.
+- **Cause.** To free a first block, the holder gave up values that an heir had only in its own memory.
+- **Fix.** No heir holds values so. The holder empties its coldest block, whose values evict older ones at an heir or are dropped and counted. Each standstill widens the way by half. A large cache widens it to a 256th, once the heirs have eight times as much to evict from.
+- **Cost.** A drain in a pool with no free block drops a few blocks' values, where it dropped none if nothing went wrong. With the pool filled by one host, and values used in random order:
 
-Two more are open, with no test or attempt, for a drain that is called off:
+| Values | Dropped | Of the hottest tenth |
+|---|---|---|
+| 2,048 of 256 KiB | 8 | 0 |
+| 3,258 of 643 KiB | 21 | 0 |
+| 32,768 of 32 KiB | 178 | 0 |
+| 1,800 of up to 586 KiB, with one heir and with two | 37 and 66 | 0 |
 
-- 6 of 400 values were lost. The holder seems to ignore the last receipt, and to keep values that the heir has stored. Those doubles fill the room that was freed for the values in hand.
-- `host drain` exits with 0 if it is then waiting for the cache's counts. Only its first wait looks whether the host is still drained.
+  If every block has a hot value, and no heir has a colder one, those of the first few blocks go too. A drain that is called off may leave one batch on both hosts, which costs only room.
+- **What failed.** With a way of one block, the seeded test dropped 302 of 1,024 blocks. After a copy had failed, later values filled the room, and the one left behind kept its block. A round now starts over at such a value, and the way is measured in bytes: 9 blocks.
+- **Not built.** Storing the hand as a keeper stops, and offering it on. Neither helps against a kill, or the misses.
+- **Test.** `test_a_full_pools_drain_keeps_its_values_on_a_device_throughout`.

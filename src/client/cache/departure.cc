@@ -68,8 +68,6 @@ void Departure::step() {
     store_.release_empty_blocks();  // in a full pool, the heirs wait for them
     const MutexLock lock(bequest_->mutex);
     unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
-    for (const NamespaceId space : std::exchange(bequest_->dropped_from_hands, {}))
-      store_.count_eviction(space, CacheEvent::kAskedBack);
     if (!bequest_->outcome) return;
     tally = *bequest_->outcome;
   }

@@ -85,6 +85,15 @@ void Bequest::follow_clears() {
   }
 }
 
+// A keeper may begin to listen after its head has been passed over.
+void Bequest::follow_roll() {
+  const std::vector<Head> before = std::exchange(on_the_roll_, load_roll(lines_).others);
+  for (const Head head : on_the_roll_) {
+    if (!takes_account_ && !heirs_.contains(head) && !std::ranges::binary_search(before, head))
+      heirs_[head].ticket = new_ticket();
+  }
+}
+
 bool Bequest::awaits_keeper() const {
   const MutexLock lock(news_->mutex);
   return !news_->new_epochs.empty();
@@ -93,7 +102,7 @@ bool Bequest::awaits_keeper() const {
 void Bequest::step() {
   if (next_round_ && lines_.loop().now() >= look_again_at_) {
     follow_clears();
-    on_the_roll_ = load_roll(lines_).others;
+    follow_roll();
     look_again_at_ = lines_.loop().now() + kTryAgainAfter;
   }
   advance();
@@ -173,7 +182,6 @@ void Bequest::end_round() {
   {
     const MutexLock lock(news_->mutex);
     std::ranges::copy(dropped, std::back_inserter(news_->to_evict));
-    std::ranges::copy(verdict.dropped_from_hands, std::back_inserter(news_->dropped_from_hands));
   }
   if (!verdict.pause) take_account();
 }

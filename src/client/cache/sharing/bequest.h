@@ -19,7 +19,6 @@ struct BequestNews {
   // Nothing more is offered until the values of earlier epochs have been erased.
   std::map<NamespaceId, ClearEpoch> new_epochs ABSL_GUARDED_BY(mutex);
   std::vector<EntryRef> to_evict ABSL_GUARDED_BY(mutex);
-  std::vector<NamespaceId> dropped_from_hands ABSL_GUARDED_BY(mutex);
   std::optional<Will::Tally> outcome ABSL_GUARDED_BY(mutex);
 };
 
@@ -60,6 +59,7 @@ class Bequest {
   void advance();
   uint64_t new_ticket();
   void follow_clears();
+  void follow_roll();
   bool awaits_keeper() const;
   // False if it has been tried often enough.
   bool offer(Head head, Candidate& heir);

@@ -18,8 +18,8 @@ namespace {
 constexpr Duration kPatience = 2s;
 constexpr Duration kTimeout = 5s;
 constexpr Duration kPauseForHints = 50ms;
-// A holder writes every second. Shared deletes fail while any value is in hand.
-constexpr Duration kEstateLasts = 10s;
+// A holder writes every second, unless no device can bring its letters.
+constexpr Duration kEstatesLast = 1h;
 
 bool is_sound(std::span<const Heirloom> values) {
   uint64_t bytes = 0;
@@ -86,7 +86,6 @@ class Heir::Intake {
     for (size_t place = 0; place < offer_.values.size(); ++place) {
       if (find(place)) {
         estate_.taken.push_back(offer_.values[place].hash);
-        let_go(offer_.values[place].hash);
       } else {
         declined.push_back({static_cast<uint16_t>(place), causes_[place]});
       }
@@ -122,27 +121,9 @@ class Heir::Intake {
     KeeperLink keeper(heir_.agent_socket_);
     for (size_t at = 0; const size_t place : places) {
       const Sought& got = sought[at];
-      Fetched fetched{std::move(buffers[at++]), got.size, got.digest, offer_.values[place].space,
-                      last_use(place)};
-      const auto held = estate_.in_hand.find(got.asked.hash);
-      const bool is_in_hand = held != estate_.in_hand.end() && held->second.size == offer_.values[place].size;
-      if (!is_in_hand && got.finding != Finding::kEnclosed) continue;
-      if (!store(keeper, place, is_in_hand ? held->second : fetched)) break;
-      if (causes_[place] == Decline::kInHand && !is_in_hand && !hold(got.asked.hash, std::move(fetched)))
-        causes_[place] = Decline::kPoolIsFull;
+      const std::byte* const bytes = buffers[at++].get();
+      if (got.finding == Finding::kEnclosed && !store(keeper, place, {bytes, got.size}, got.digest)) break;
     }
-  }
-
-  bool hold(const KeyHash& hash, Fetched value) {
-    const uint64_t size = value.size;
-    if (estate_.bytes_in_hand >= kOfferBytes || !estate_.in_hand.emplace(hash, std::move(value)).second)
-      return false;
-    estate_.bytes_in_hand += size;
-    return true;
-  }
-
-  void let_go(const KeyHash& hash) {
-    if (const auto held = estate_.in_hand.extract(hash)) estate_.bytes_in_hand -= held.mapped().size;
   }
 
   // No value that is offered has a later one. None unless every device has answered.
@@ -157,47 +138,56 @@ class Heir::Intake {
   }
 
   // False if a device has failed it. The keeper abandons a reservation that is left unfinished.
-  bool store(KeeperLink& keeper, size_t place, const Fetched& got) {
+  bool store(KeeperLink& keeper, size_t place, ByteView bytes, uint64_t digest) {
     const Heirloom& value = offer_.values[place];
     const KeeperRequest request{.verb = Verb::kInherit,
                                 .index = index_.header().id,
                                 .space = value.space,
                                 .patience = kPatience,
                                 .epoch = latest_epoch(value.space)};
+    const Resort resort = offer_.terms.resort();
     const WantedForHeirloom wanted{
-        {value.hash, value.size}, offer_.terms.resort() == Resort::kEvict ? last_use(place) : Instant::min()};
+        .value = {value.hash, value.size},
+        .evicts_before = resort == Resort::kEvict ? last_use(place) : Instant::min(),
+        .demands = resort == Resort::kDemand ? 1U : 0U};
     const auto room = keeper.ask<Placement>(request, bytes_of(wanted), kTimeout, interrupted_)[0];
     const std::optional<Location> location = room.reserved ? index_.locate(room.reserved) : std::nullopt;
     if (!room.reserved) causes_[place] = cause_of(room.denial, room_of(value.space, value.size));
     if (!location) return true;
-    const ByteView bytes(got.bytes.get(), got.size);
     ValueMover<const std::byte>::Value moving{&*location, {&bytes, 1}};
     ValueMover<const std::byte>::move(heir_.worker_, {&moving, 1}, kTimeout, [&] {
       index_.touch_unfinished(room.reserved);
       return interrupted_();
     });
     if (moving.outcome != Moved::kWhole) return false;
-    index_.note_digest(*location, got.digest);
+    index_.note_digest(*location, digest);
     return index_.finish(room.reserved, last_use(place));
   }
 
   Decline::Cause cause_of(Denial denial, uint64_t size) {
     if (denial == Denial::kAtCapacity || denial == Denial::kDrained) return Decline::kNoRoom;
+    if (room_is_away() || (is_refusal(denial) && survey().lacks_one)) return not_yet();
+    if (denial == Denial::kAtQuota) return cause_at_quota(size);
+    return is_refusal(denial) ? Decline::kPoolIsFull : Decline::kFailed;
+  }
+
+  Decline::Cause cause_at_quota(uint64_t size) {
+    const std::optional<uint64_t> left = survey().quota_left;
+    // A drained device that is away has no part of a quota, but keeps the parts from being added up.
+    if (away_.any() || (left && *left * kBlockBytes < size)) return Decline::kNoRoom;
+    // What is left of a quota may lie on another device, until a manager moves it.
+    return survey().quota_is_stuck ? not_yet() : Decline::kFailed;
+  }
+
+  // A holder of 0.5.0 takes any other cause than a failure for a lack of room.
+  Decline::Cause not_yet() const {
+    return offer_.terms.elapsed() == 0s ? Decline::kFailed : Decline::kNotYet;
+  }
+
+  bool room_is_away() {
     const DeviceSet away = devices_away(lines_);
     if (std::exchange(away_, away) != away) room_is_away_ = any_would_grant(lines_, away);
-    // A holder of 0.5.0 takes any other cause for a lack of room.
-    const Decline::Cause not_yet = offer_.terms.elapsed() == 0s ? Decline::kFailed : Decline::kNotYet;
-    if (room_is_away_) return not_yet;
-    if (!is_refusal(denial)) return Decline::kFailed;
-    if (survey().lacks_one) return not_yet;
-    const bool holds = denial == Denial::kRefused && offer_.terms.resort() == Resort::kHold;
-    if (!holds && denial != Denial::kAtQuota) return Decline::kPoolIsFull;
-    // A drained device that is away has no part of a quota, but keeps the parts from being added up.
-    if (away.any() && !holds) return Decline::kNoRoom;
-    if (devices_.quota_left && *devices_.quota_left * kBlockBytes < size) return Decline::kNoRoom;
-    if (holds) return Decline::kInHand;
-    // What is left of a quota may lie on another device, until a manager moves it.
-    return devices_.quota_is_stuck ? not_yet : Decline::kFailed;
+    return room_is_away_;
   }
 
   const library::GrantReader::Devices& survey() {
@@ -247,9 +237,9 @@ Heir::Estate& Heir::estate_for(const Offer& offer) {
   const uint32_t bequest = bequest_of(offer.letter.ticket);
   const auto [found, is_new] = estates_.try_emplace(offer.holder());
   Estate& estate = found->second;
-  if (is_new) estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
+  if (is_new || estate.bequest != bequest)
+    estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
   estate.began = std::min(estate.began, offer.came_at - offer.terms.elapsed());
-  estate.silent_for = 0s;
   return estate;
 }
 
@@ -286,74 +276,35 @@ void Heir::decline(Lines& lines, size_t device, const Delivery& letter, ByteView
   send_receipt(lines, device, letter, bytes_of_all(all));
 }
 
-// Its holder will not offer again what is in hand, and has freed the room for it.
-void Heir::close_estate(Head holder, Lines& lines) {
-  const Estate& estate = estates_.at(holder);
-  std::vector<Offer> offers;
-  for (const auto& [hash, value] : estate.in_hand) {
-    if (offers.empty() || offers.back().values.size() == kMostAsked) {
-      offers.push_back({.letter = {.ticket = uint64_t{estate.bequest} << 32, .from = {holder}},
-                        .terms = {0s, Resort::kNone}});
-    }
-    offers.back().values.push_back({hash, value.space, value.size, estate.began - value.used});
-  }
-  for (const Offer& offer : offers) Intake(*this, lines, offer).run();
-  index_.header().evictions += estate.in_hand.size();
-  estates_.erase(holder);
-}
-
-void Heir::with_lines(Head holder, const Interrupted& interrupted, const std::function<void(Lines&)>& work) {
-  try {
-    const Switchboard::Borrowed lines = board_.borrow(worker_, interrupted);
-    lines->begin({kPatience, kTimeout, interrupted});
-    if (lines->prompt().any()) work(*lines);
-  } catch (const std::exception& error) {
-    spdlog::warn("cannot take over head {}'s values: {}", raw(holder), error.what());
-  }
-}
-
 void Heir::answer(const Offer& offer, Lines& lines) {
-  const auto earlier = estates_.find(offer.holder());
-  if (earlier != estates_.end() && earlier->second.bequest != bequest_of(offer.letter.ticket))
-    close_estate(offer.holder(), lines);
-  if (offer.terms.resort() != Resort::kAccount)
-    return send_receipt(lines, offer.device, offer.letter, bytes_of_all(Intake(*this, lines, offer).run()));
-  Estate& estate = estate_for(offer);
-  estate.in_hand.clear();  // the holder has counted those as dropped
-  send_receipt(lines, offer.device, offer.letter, bytes_of(count_evicted(estate)));
+  if (offer.terms.resort() == Resort::kAccount)
+    return send_receipt(lines, offer.device, offer.letter, bytes_of(count_evicted(estate_for(offer))));
+  send_receipt(lines, offer.device, offer.letter, bytes_of_all(Intake(*this, lines, offer).run()));
 }
 
 void Heir::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "heir");
   const Interrupted interrupted = [stop] { return stop.stop_requested(); };
   const auto has_work = [this] {
-    const auto has_in_hand = [](const auto& estate) { return !estate.second.in_hand.empty(); };
-    index_.header().inherits = !offers_.empty() || std::ranges::any_of(estates_, has_in_hand) ? 1 : 0;
+    index_.header().inherits = offers_.empty() ? 0 : 1;
     return !offers_.empty();
   };
-  for (Instant looked_at = Instant::clock::now(); !interrupted();) {
-    const auto ended = std::ranges::find_if(
-        estates_, [](const auto& estate) { return estate.second.silent_for > kEstateLasts; });
-    if (ended != estates_.end())
-      with_lines(ended->first, interrupted, std::bind_front(&Heir::close_estate, this, ended->first));
-    // This process's own pauses do not count, nor does the time in which no device could bring a letter.
-    const Instant now = Instant::clock::now();
-    Duration passed = std::min(now - std::exchange(looked_at, now), kPatience);
-    if (!estates_.empty() && library::GrantReader::survey(worker_, now - kTimeout).drains.empty())
-      passed = 0s;
+  while (!interrupted()) {
     std::unique_lock lock(mutex_);
-    for (auto& [holder, estate] : estates_) {
-      estate.silent_for =
-          std::ranges::count(offers_, holder, &Offer::holder) > 0 ? 0s : estate.silent_for + passed;
-    }
-    if (!(estates_.empty() ? offered_.wait(lock, stop, has_work)
-                           : offered_.wait_for(lock, stop, kPatience, has_work)))
+    if (!offered_.wait_for(lock, stop, kEstatesLast, has_work) || interrupted()) {
+      estates_.clear();
       continue;
+    }
     const Offer offer = std::move(offers_.front());
     offers_.pop_front();
     lock.unlock();
-    if (interrupted()) return;
-    with_lines(offer.holder(), interrupted, [&](Lines& lines) { answer(offer, lines); });
+    try {
+      const Switchboard::Borrowed lines = board_.borrow(worker_, interrupted);
+      lines->begin({kPatience, kTimeout, interrupted});
+      if (lines->prompt().any()) answer(offer, *lines);
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot take over head {}'s values: {}", raw(offer.holder()), error.what());
+    }
   }
 }
 

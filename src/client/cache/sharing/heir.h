@@ -32,29 +32,17 @@ class Heir {
     OfferTerms terms;
     Instant came_at = Instant::clock::now();
   };
-  struct Fetched {
-    std::unique_ptr<std::byte[]> bytes;  // NOLINT(*-avoid-c-arrays)
-    uint64_t size = 0;
-    uint64_t digest = 0;
-    NamespaceId space{};
-    Instant used{};
-  };
   // What it has of one bequest.
   struct Estate {
     uint32_t bequest = 0;
     Instant began = Instant::max();  // by this host's clock
-    Duration silent_for{};
     uint64_t evictions_before = 0;
     std::vector<KeyHash> taken;
-    std::map<KeyHash, Fetched> in_hand;
-    uint64_t bytes_in_hand = 0;
   };
   class Intake;
 
   Estate& estate_for(const Offer& offer);
   uint32_t count_evicted(Estate& estate) const;
-  void close_estate(Head holder, Lines& lines);
-  void with_lines(Head holder, const Interrupted& interrupted, const std::function<void(Lines&)>& work);
   void answer(const Offer& offer, Lines& lines);
   void run(const std::stop_token& stop);
 

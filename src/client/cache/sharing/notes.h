@@ -42,7 +42,7 @@ struct AskedKey {
 enum class Resort : uint8_t {
   kEvict,  // older values
   kNone,
-  kHold,     // keep its bytes in hand, so that the holder can free its blocks first
+  kDemand,   // its fair share of the pool, as a set does
   kAccount,  // no values follow. The receipt is the number (4 bytes) of those taken that were evicted since
 };
 
@@ -79,7 +79,6 @@ struct Decline {
     kNoRoom,
     kPoolIsFull,  // so the holder's own blocks may be the room
     kNotYet,      // a device or a manager is away, and may bring room
-    kInHand,      // see Resort::kHold
   };
 
   uint16_t place = 0;  // in the offer

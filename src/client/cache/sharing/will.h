@@ -3,7 +3,7 @@
 //
 // It works in rounds. In each, every heir is offered what is left, the most recently used first, and one
 // batch at a time, so the quick ones take more. Heirs may evict only once a round has found no free room.
-// In a full pool they take the values of a few blocks in hand, and those blocks are the room for the rest.
+// In a full pool the coldest few blocks make way, and are the room for the rest.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -44,8 +44,11 @@ class Will {
 
   // Empty if this round has no more for that heir. REQUIRES: it has no batch.
   std::vector<Value> deal(Head head);
-  Resort resort() const { return resort_; }
-  // Ends the heir's batch. Returns what it has taken, or has in hand.
+  Resort resort() const {
+    if (evicts_) return Resort::kEvict;
+    return demands_ ? Resort::kDemand : Resort::kNone;
+  }
+  // Ends the heir's batch. Returns what it has taken.
   std::vector<EntryRef> settle(Head head, std::span<const Decline> declines);
   // Its batch is for the others.
   void take_back_from(Head head);
@@ -57,12 +60,11 @@ class Will {
     std::optional<Duration> pause;  // before the next round, if there is one
     bool lacks_way = false;         // the heirs need the very blocks that this host holds
     std::vector<EntryRef> dropped;  // to make way
-    std::vector<NamespaceId> dropped_from_hands;
   };
   // `now` should stand still in an outage. While `more_heirs` may turn up, nothing is evicted or given up.
   // REQUIRES: no heir has a batch, or can be dealt one.
   Verdict end_round(Duration now, bool more_heirs);
-  // Empties the coldest blocks next. Heirs hold their values or else evict for them, and the rest is dropped.
+  // Empties the coldest blocks next. Heirs evict older values for theirs, and the rest is dropped.
   void make_way();
   const Tally& tally() const { return tally_; }
 
@@ -74,7 +76,6 @@ class Will {
     bool has_failed = false;
     bool is_unreadable = false;
     bool is_in_the_way = false;
-    std::optional<Head> in_hand_of;
   };
   // It also holds for all values of that namespace that are no smaller and no newer.
   struct Refusal {
@@ -90,6 +91,11 @@ class Will {
     std::vector<Refusal> refusals;
     size_t next = 0;  // in this round
   };
+  struct Block {
+    uint64_t left = 0;  // bytes
+    Instant used = Instant::min();
+    std::vector<size_t> items;
+  };
   struct Round {
     bool took = false;
     bool learned = false;  // of a refusal that lasts, or that a value can be offered again
@@ -99,9 +105,11 @@ class Will {
   };
 
   Verdict judge(const Round& round, Duration now, bool more_heirs);
-  bool is_for(Head head, const Item& item) const;
+  bool is_time_to_widen() const;
+  bool others_take_the_way() const;
   bool can_be_offered(Item& item);
-  void resort_to(Resort resort);
+  void let_evict(bool evicts);
+  std::map<BlockId, Block> blocks() const;
   void order_by_use();
   void order_by_blocks();
   // Spares those whose device is away.
@@ -112,12 +120,15 @@ class Will {
   std::map<Head, Taker> takers_;
   Round round_;
   Tally tally_;
-  Resort resort_ = Resort::kNone;
-  bool all_are_in_hand_ = false;
+  bool evicts_ = false;
+  bool demands_ = false;  // since others have taken the blocks that it freed
   bool has_lost_an_heir_ = false;
   bool is_ordered_by_blocks_ = false;
   bool makes_way_ = false;
-  uint64_t way_ = 0;  // the bytes by which room is made in a full pool
+  uint64_t blocks_at_first_ = 0;
+  uint64_t bytes_in_free_room_ = 0;  // of the values that heirs took with no leave to evict
+  uint64_t way_ = 0;                 // the bytes that have made way
+  uint64_t wide_way_ = 0;            // so many keep a drain from crawling
   Duration took_at_{};
   std::optional<Duration> failing_since_;
 };

@@ -30,7 +30,6 @@ struct TestHeir : TestCache {
   std::vector<Will::Value> own;
   std::vector<Will::Value> batch;
   size_t done = 0;
-  uint64_t bytes_in_hand = 0;
   std::vector<Decline> declines;
 };
 
@@ -74,6 +73,7 @@ class Drain {
   std::deque<TestHeir> heirs;
   std::set<EntryRef> passed_on;
   std::function<void(EntryRef)> on_leaving = [](EntryRef /*value*/) {};
+  std::function<void()> on_demand = [] {};
 
  private:
   void step(Will& will, size_t at) {
@@ -82,17 +82,14 @@ class Drain {
       heir.batch.clear();
       return will.take_back_from(static_cast<Head>(at));
     }
+    if (will.resort() == Resort::kDemand) on_demand();
     const auto place = static_cast<uint16_t>(heir.done++);
     if (random() % 16 == 0) {
       heir.declines.push_back({place, Decline::kFailed});
     } else if (const std::optional<Denial> denial =
                    heir.take(heir.batch[place], will.resort() == Resort::kEvict)) {
-      const bool holds = will.resort() == Resort::kHold && heir.bytes_in_hand < kOfferBytes;
-      const Decline::Cause if_full = now < outage ? Decline::kNotYet
-                                     : holds      ? Decline::kInHand
-                                                  : Decline::kPoolIsFull;
+      const Decline::Cause if_full = now < outage ? Decline::kNotYet : Decline::kPoolIsFull;
       heir.declines.push_back({place, denial == Denial::kRefused ? if_full : Decline::kNoRoom});
-      if (heir.declines.back().cause == Decline::kInHand) heir.bytes_in_hand += heir.batch[place].size;
     }
     if (heir.done < heir.batch.size()) return;
     for (const EntryRef taken : will.settle(static_cast<Head>(at), std::exchange(heir.declines, {}))) {
@@ -159,29 +156,25 @@ TEST(Will, PassesOverValuesThatStayOutOfReach) {
   EXPECT_EQ(will.tally().out_of_reach, 1500);
 }
 
-TEST(Will, EndsThoughOthersTakeEveryBlockThatItFrees) {
-  Drain drain(1);
-  drain.heirs.emplace_back().supply.most_granted = 0;
-  std::vector<Will::Value> values(2000);
-  for (Will::Value& value : values) value = drain.new_value(8);
-  Will will(values, is_readable);
-  drain.run(will);
-  EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size());
-}
-
 struct Survival {
-  uint64_t before = 0;
-  uint64_t passed_on = 0;
-  uint64_t kept = 0;
+  uint64_t lost_bytes = 0;
+  uint64_t hot_bytes_lost = 0;  // of the tenth that was used last
 };
 
-// With `faults`, the heir falls silent now and then, and a third of the blocks are away for a while.
-Survival drain_full_pool(uint64_t size, BlockCount blocks = 512, bool faults = false) {
+enum class Trouble : uint8_t {
+  kNone,
+  kFaults,    // the heir falls silent now and then, and a third of the blocks are away for a while
+  kRivals,    // take each block that comes free, and yield half of the pool on demand
+  kHoarders,  // do the same, and yield nothing
+};
+
+Survival drain_full_pool(uint64_t size, BlockCount blocks, Trouble trouble = Trouble::kNone) {
+  const bool faults = trouble == Trouble::kFaults;
   Drain drain(size);
   drain.heirs_fall_silent = faults;
   TestHeir& heir = drain.heirs.emplace_back();
   heir.supply.share = blocks + 1;
-  heir.supply.most_granted = 1;
+  heir.supply.most_granted = 0;
   std::vector<Will::Value> values(blocks * kBlockBytes / size);
   std::map<BlockId, int> pieces;
   for (uint64_t place = 0; Will::Value & value : values) {
@@ -198,31 +191,62 @@ Survival drain_full_pool(uint64_t size, BlockCount blocks = 512, bool faults = f
     for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces)
       heir.supply.most_granted += --pieces[piece.block()] == 0 ? 1 : 0;
   };
+  if (trouble >= Trouble::kRivals) drain.on_leaving = [](EntryRef /*value*/) {};
+  bool has_demanded = false;
+  drain.on_demand = [&] {
+    has_demanded = true;
+    if (trouble == Trouble::kRivals) heir.supply.most_granted = blocks / 2;
+  };
   drain.outage = faults ? static_cast<int>(drain.random() % 100) * 1s : 0s;
   Will will(values, [&](const Will::Value& value) {
     const bool is_away = drain.now < drain.outage && raw(value.pieces[0].block()) < blocks / 3;
     return is_away ? Will::Condition::kAway : Will::Condition::kReadable;
   });
   drain.run(will);
-  return {values.size(), will.tally().passed_on, heir.store->values()};
+  EXPECT_EQ(has_demanded, trouble >= Trouble::kRivals);
+  will.note_evicted(heir.index->header().evictions);
+  EXPECT_EQ(will.tally().passed_on, heir.store->values());
+  EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size() - heir.store->values());
+  std::ranges::sort(values, std::greater(), &Will::Value::used);
+  const auto is_lost = [&heir](const Will::Value& value) { return !heir.has(value); };
+  return {size * std::ranges::count_if(values, is_lost),
+          size * std::ranges::count_if(std::span(values).first(values.size() / 10), is_lost)};
 }
 
-TEST(Will, LosesNothingInAFullPoolWhateverTheOrderOfUse) {
+// Several blocks are partly empty at a time, the more so since one copy in 16 fails.
+uint64_t most_lost(uint64_t size) { return 8 * kBlockBytes + 3 * size; }
+
+TEST(Will, LosesOnlyAFewColdValuesInAFullPoolWhateverTheOrderOfUse) {
   for (const uint64_t size : {240'000, 658'432, 3'271'557}) {
-    const Survival values = drain_full_pool(size);
-    EXPECT_EQ(values.kept, values.before) << size;
-    EXPECT_EQ(values.kept, values.passed_on) << size;
+    const Survival values = drain_full_pool(size, 512);
+    EXPECT_LE(values.lost_bytes, most_lost(size)) << size;
+    EXPECT_EQ(values.hot_bytes_lost, 0) << size;
   }
 }
 
-TEST(Will, LosesNothingInAFullPoolThoughItsHeirAndADeviceFallSilent) {
+TEST(Will, LosesNoMoreInAFullPoolThoughItsHeirAndADeviceFallSilent) {
   std::vector<uint64_t> sizes = {150'000, 250'003};
   for (uint64_t units = 1; units <= 40; ++units) sizes.push_back(units * kUnit);
   for (const uint64_t size : sizes) {
-    const Survival values = drain_full_pool(size, 96, true);
-    EXPECT_EQ(values.kept, values.before) << size;
-    EXPECT_EQ(values.kept, values.passed_on) << size;
+    const Survival values = drain_full_pool(size, 96, Trouble::kFaults);
+    EXPECT_LE(values.lost_bytes, most_lost(size)) << size;
+    EXPECT_EQ(values.hot_bytes_lost, 0) << size;
   }
+}
+
+TEST(Will, WidensTheWayAtTheCostOfColdValuesThoughEachBlockHasHotOnes) {
+  const Survival values = drain_full_pool(32 << 10, 1024);
+  EXPECT_GE(values.lost_bytes, 4 * kBlockBytes);
+  EXPECT_LE(values.lost_bytes, 12 * kBlockBytes);
+  EXPECT_LE(values.hot_bytes_lost, kBlockBytes / 10);
+}
+
+TEST(Will, KeepsTheHotValuesThoughOthersTakeEveryBlockThatItFrees) {
+  EXPECT_EQ(drain_full_pool(240'000, 256, Trouble::kRivals).hot_bytes_lost, 0);
+}
+
+TEST(Will, EndsThoughOthersKeepEveryBlockThatItFrees) {
+  EXPECT_EQ(drain_full_pool(kUnit, 128, Trouble::kHoarders).lost_bytes, 128 * kBlockBytes);
 }
 
 TEST(Store, EvictsWholeBlocksOfSmallValuesForALargeHeirloom) {
