@@ -126,24 +126,6 @@ def test_a_stall_just_after_a_hosts_drain_evicts_nothing(configure, open_cache):
 
 
 @pytest.mark.release_only
-def test_an_heir_stores_what_it_has_in_hand_when_the_drain_is_called_off(configure, open_cache):
-    cluster = configure(hosts=3, size="24MiB", transport="tcp")
-    with contextlib.closing(Wiretap(cluster)) as tap:
-        start_sharing(cluster)
-        leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
-        values = {key: value_of(key, BLOCK) for key in "abcd"}
-        assert all(leaver.set_many(values))
-        with cluster.connect(2).claim(8, wait=True, timeout=30):
-            store = tap.trap("worker", "store", head=1, least=20 * KIB)
-            cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-            store.wait()
-            cluster.tenure("quota", 0, "none")
-        wait_until(lambda: leaver.set("probe", b"value"))
-        store.let_go()
-        wait_until(lambda: heir.get_many(values) == [*values.values()], 60)
-
-
-@pytest.mark.release_only
 def test_a_drain_waits_for_an_empty_heir_that_is_between_two_keepers(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     assert open_cache(cluster, shared=True).set("key", VALUE)

@@ -28,6 +28,13 @@ def missing(cache, values):
     return [key for key, got in zip(values, cache.get_many(values), strict=True) if got != values[key]]
 
 
+def use_all_but_one(cache, values):
+    """Returns those. In a pool with no free block, the coldest is the first room for the others."""
+    used = dict([*values.items()][:-1])
+    assert not missing(cache, used)
+    return used
+
+
 @pytest.fixture
 def member(open_cache):
     return lambda cluster, head, **options: open_cache(
@@ -155,8 +162,10 @@ def test_a_host_that_has_filled_the_pool_makes_way_for_its_values(
     leaver, heir = member(cluster, 0), member(cluster, 1)
     fill(open_cache(cluster), "private", private_blocks, BLOCK)
     values = fill(leaver, "key", 32 - private_blocks, BLOCK)
-    cluster.tenure("host", "drain", 0)
-    assert not missing(heir, values)
+    kept = values if private_blocks else use_all_but_one(leaver, values)
+    counts = cluster.json("host", "drain", 0)["cache"]
+    assert not missing(heir, kept)
+    assert (counts["passed_on"], counts["dropped_without_room"]) == (len(kept), len(values) - len(kept))
 
 
 def test_a_set_that_fails_in_a_drain_leaves_the_value_that_it_repeats(configure, member):
@@ -228,6 +237,7 @@ def test_a_drains_second_copies_cost_a_third_host_nothing(configure, member, ope
     cluster = start_members(configure, size="64MiB")
     leaver, bystander, heir = member(cluster, 0), open_cache(cluster, 1), member(cluster, 2)
     left, values = fill(leaver, "left", 6, BLOCK), fill(bystander, "own", 26, BLOCK)
+    left = use_all_but_one(leaver, left)
     cluster.tenure("host", "drain", 0)
     assert not missing(bystander, values) and not missing(heir, left)
 
@@ -236,7 +246,7 @@ def test_a_full_pools_drain_makes_way_beside_a_drained_device_that_is_off(config
     cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
     cluster.tenure("device", "drain", 1)
     leaver, heir = member(cluster, 0), member(cluster, 1)
-    values = fill(leaver, "key", 8, BLOCK)
+    values = use_all_but_one(leaver, fill(leaver, "key", 8, BLOCK))
     with dead(cluster.devices[1]):
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
         wait_until(lambda: "other hosts took" in log_of(cluster))
@@ -293,36 +303,47 @@ def test_a_hosts_drain_ends_once_a_dead_device_is_removed(configure, member):
     assert cluster.json("host", "drain", 0)["drained"] and heir.stats().values == 0
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="values in an heir's hand are on no device", raises=pytest.fail.Exception)
-def test_gets_hit_throughout_a_drain_in_a_pool_with_no_free_block(configure, member):
-    cluster = configure(hosts=2, size="8MiB", transport="tcp")
-    with contextlib.closing(Wiretap(cluster)) as tap:
-        start_sharing(cluster)
-        leaver, _ = member(cluster, 0), member(cluster, 1)
-        values = fill(leaver, "key", 4, BLOCK)
-        store = tap.trap("worker", "store", head=1, least=20 * KIB)
-        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        store.wait()
-        on_devices = leaver.stats().values
-        store.let_go()
-        if on_devices < len(values):
-            pytest.fail("a value had left its holder before any heir had stored one")
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="a keeper that stops drops what it has in hand", raises=pytest.fail.Exception)
-def test_an_heirs_restart_costs_a_full_pools_drain_nothing(configure, member):
-    cluster = configure(hosts=2, size="8MiB", transport="tcp")
+@pytest.mark.parametrize("then", ["the heir restarts", "the heir is drained", "it is called off"])
+def test_a_full_pools_drain_keeps_its_values_on_a_device_throughout(configure, member, then):
+    cluster = configure(hosts=3, size="24MiB", transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:
         start_sharing(cluster)
         leaver, heir = member(cluster, 0), member(cluster, 1)
-        values = fill(leaver, "key", 4, BLOCK)
-        store = tap.trap("worker", "store", head=1, least=20 * KIB)
-        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        store.wait()
-        restart_keeper(cluster, heir)
+        values = use_all_but_one(leaver, fill(leaver, "key", 4, BLOCK))
+        with cluster.connect(2).claim(8, wait=True, timeout=30):
+            store = tap.trap("worker", "store", head=1, least=20 * KIB)
+            cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+            store.wait()
+            assert not missing(leaver, values) and leaver.stats().evictions == 1
+        if then == "it is called off":
+            cluster.tenure("quota", 0, "none")
+            wait_until(lambda: leaver.set("probe", b"value"))
+        elif then == "the heir restarts":
+            restart_keeper(cluster, heir)
+        else:
+            fill(latecomer := member(cluster, 2), "own", 1)
+            wait_until(lambda: latecomer.stats().values > 1)
+            cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
         store.let_go()
-        cluster.tenure("host", "drain", 0)
-        if lost := missing(heir, values):
-            pytest.fail(f"{lost} had left their holder, and were never stored")
+        for head in {"it is called off": [], "the heir restarts": [0], "the heir is drained": [1, 0]}[then]:
+            cluster.tenure("host", "drain", head)
+        assert not missing(leaver, values) and leaver.stats().evictions == 1
+
+
+@pytest.mark.long
+def test_the_hot_values_stay_though_another_host_takes_the_blocks_that_a_drain_frees(
+    configure, member, open_cache
+):
+    """It needs a manager and a rival that are not held up for seconds."""
+    cluster = configure(hosts=3, size="128MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir, rival = member(cluster, 0), member(cluster, 1), open_cache(cluster, 2)
+        fill(leaver, "cold", 52, BLOCK)
+        time.sleep(3)  # so that their ages differ by more than any letter takes
+        hot = fill(leaver, "hot", 12, BLOCK)
+        with tap.condition("slow", "worker", head=1, purpose=0):
+            cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+            while "other hosts took" not in log_of(cluster):
+                rival.set(str(time.monotonic_ns()), bytes(BLOCK))
+        assert len(missing(heir, hot)) <= 3  # the heir may be asked for some of its first blocks
