@@ -105,6 +105,16 @@ def test_neither_a_drain_nor_the_list_of_quotas_takes_the_spares_word(move):
     assert not any(map(is_fenced, held))
 
 
+def test_an_add_with_an_id_does_not_take_the_spares_word(move):
+    move = move(devices=2)
+    fabric = tenure.Fabric(move.rack.admin)
+    devices = {name: fabric.add(1, "tag", 200, id=name, timeout=60).device for name in "ab"}
+    move.tell("admin")
+    wait_until(lambda: move.state() not in (None, "unreachable"), timeout=60)
+    with pytest.raises(tenure.Unavailable, match="device 0"):
+        fabric.add(1, "tag", 200, id=min(devices, key=devices.get), timeout=60)
+
+
 def test_an_address_that_was_changed_by_mistake_costs_no_claim(move):
     move = move()
     with paused(move.rack.daemons["d0"]):
