@@ -1,11 +1,12 @@
 """`tenure device drain`, `undrain` and `remove`."""
 
 import pytest
+from test_membership_checks import started
 
 import tenure
-from faults import Load, claim_until_refused, when_granted
+from faults import Load, claim_until_refused, dead, when_granted
 from harness import wait_until
-from monitoring import get
+from monitoring import address, get, wait_ready
 
 EACH = 512  # blocks of a device
 
@@ -84,6 +85,27 @@ def test_undoing_a_drain_ends_its_requests(configure):
     cluster.tenure("device", "undrain", 1)
     assert worker.release_requests().get(timeout=1) is None
     assert claims[1].read(0, 4) == b"kept"
+
+
+@pytest.mark.release_only
+def test_a_drain_asks_again_if_its_request_goes_and_its_end_spares_other_requests(configure):
+    cluster = configure(size="2GiB", devices=2).start()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claims = one_on_each(cluster.connect(0), 2)
+
+    def requests():
+        return sorted(each["seconds_left"] > 600 for each in cluster.json("extent", "list")["releases"])
+
+    cluster.tenure("extent", "release", "--head", 0, "--range", f"{EACH}-{2 * EACH - 1}", "--deadline", "1h")
+    with started(cluster.dir, "device", "drain", "1", "--wait", "10m") as drain:
+        wait_until(lambda: requests() == [False, True])
+        with dead(cluster.managers[0]):  # so it takes the request, and leaves the drain
+            assert cluster.tenure("device", "undrain", 1, check=False).returncode == 1
+        wait_until(lambda: requests() == [False, True])
+        wait_ready(address(cluster, "manager"))
+        cluster.tenure("device", "undrain", 1)
+        assert drain.wait(timeout=60) == 1
+    assert requests() == [True] and claims[1].read(0, 4) == b"kept"
 
 
 @pytest.mark.parametrize("how", ["dead", "forced"])

@@ -21,6 +21,7 @@ using control::Duty;
 
 constexpr Duration kUsualWait = 60s;
 constexpr Duration kLookAgain = 50ms;
+constexpr Duration kAskAgain = 2s;
 constexpr Duration kStopPatience = 15s;
 // Longer than the supervisor, the agents and the managers take to notice a new cluster.toml.
 constexpr Duration kConfigDelay = 750ms;
@@ -64,10 +65,11 @@ class DeviceConsole {
   void refuse_to_undo_removal() { view_->pool.refuse_to_undo_removal(status().policy, index_); }
   control::Heads look() { return loop_.run(view_->pool.heads(index_)); }
 
-  // Asks each incarnation until it has been asked once. One that is only offered blocks so far hears the
-  // request when it accepts them.
+  // Sees to it that a request stands for each holder, though another drain may replace it with a shorter one.
+  // A host that is only offered blocks so far hears it when it accepts them.
   void ask_for_blocks(const control::Heads& heads, Duration lifetime) {
     control::ManagerPort& port = view_->pool.port(index_);
+    std::erase_if(asked_, [&](const auto& entry) { return loop_.now() > entry.second + kAskAgain; });
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
       const HeadRecord record = heads.of(head);
       const std::pair holder(head, record.tenancy.number());
@@ -76,9 +78,14 @@ class DeviceConsole {
                               .count = static_cast<uint32_t>(blocks_),
                               .wish = offers::Wish::kRange,
                               .of_a_drain = 1};
+      const auto standing = loop_.run(offers::read_requests(port.reader, port.layout, head));
+      const bool stands = standing && std::ranges::any_of(*standing, [&](const offers::Request& other) {
+                            return other.of_a_drain != 0 && other.concerns(request.incarnation);
+                          });
       const Status status =
-          loop_.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
-      if (status == Status::kOk) asked_.insert(holder);
+          stands ? Status::kOk
+                 : loop_.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
+      if (status == Status::kOk) asked_[holder] = loop_.now();
       if (status == Status::kOk || !failed_.insert(holder).second) continue;
       fmt::print(stderr, "tenure: cannot yet ask head {} for its blocks: {}\n", raw(head),
                  status == Status::kQuota ? "it has too many release requests standing" : explain(status));
@@ -93,7 +100,7 @@ class DeviceConsole {
       const auto requests = loop_.run(offers::read_requests(port.reader, port.layout, head));
       if (!requests) return false;
       for (const offers::Request& request : *requests) {
-        if (request.wish != offers::Wish::kRange || request.count != blocks_) continue;
+        if (request.of_a_drain == 0) continue;
         loop_.run(offers::retract_request(port.reader, port.layout, head, request.until));
       }
     }
@@ -123,8 +130,8 @@ class DeviceConsole {
   std::shared_ptr<control::PoolView> view_ = client_.view();
   const DeviceIndex index_;
   const BlockCount blocks_;
-  std::set<std::pair<Head, Incarnation>> asked_;
-  std::set<std::pair<Head, Incarnation>> failed_;  // which the user has been told
+  std::map<std::pair<Head, Incarnation>, Instant> asked_;  // when a request was last seen to stand
+  std::set<std::pair<Head, Incarnation>> failed_;          // which the user has been told
 };
 
 int drain(const Common& common, const DeviceFlags& flags) {
@@ -168,6 +175,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
   if (!heads.ok())
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
   if (grants()) {
+    device.stop_asking();  // it may have asked again just before
     throw std::runtime_error(
         fmt::format("device {} grants claims again: its drain was ended meanwhile", device.index()));
   }
