@@ -85,12 +85,18 @@ def drain_under_load(cluster, ledger, rng, leavers, readers):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(4), *(pytest.param(seed, marks=pytest.mark.long) for seed in range(4, 60))]
+    ("seed", "leaving"),
+    [
+        *((seed, 2) for seed in range(4)),
+        (1, 1),
+        (3, 1),
+        *(pytest.param(*case, marks=pytest.mark.long) for case in itertools.product(range(4, 60), (1, 2))),
+    ],
 )
-def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache, seed):
+def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache, seed, leaving):
     rng = random.Random(seed)
     cluster = start_members(configure, hosts=HOSTS, devices=2, size="1GiB")
-    leavers = rng.sample(range(HOSTS), 2)
+    leavers = rng.sample(range(HOSTS), leaving)
     stayers = [head for head in range(HOSTS) if head not in leavers]
     capacities = {head: rng.randint(2, 12) * BLOCK for head in stayers}
     one_has_room = seed % 2 == 0
@@ -131,4 +137,8 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
         assert counts["dropped_out_of_reach"] == 0
         own = sum(value.head == head for value in ledger.values.values())
         assert counts["passed_on"] + counts["dropped_without_room"] >= own
+    # A second drain may push out what the first has passed on, once that has ended.
+    dropped = sum(counts["dropped_without_room"] for counts in said.values())
+    lost = sum(value.head in leavers for value in gone.values())
+    assert dropped == lost if leaving == 1 else dropped <= lost
     cluster.audit()
