@@ -17,4 +17,4 @@ A model that tested the core then found two more.
 | Beside a device 0.25 s away, a quota's parts never moved | Every round of fair shares gave up on that device, before it noted the wants | The patience grows by the device's steady lag | `FairShares.AQuotaMovesBesideASlowDevice` |
 
 That patience alone failed hosts whose home is the slow device, probably because their workers take it for silent. Managers now read the next home too. The unit test shows only this second fault: the first showed on real processes alone.
-From about 0.5 s a quota's parts may still not move within 30 s (`FairShares.ExpectedToFailAQuotaMoves*`). That was not traced. In the unit test, 0.5 s passed before the change of patience, and 0.7 s did not.
+From 0.5 s the parts still did not move, [for a cause in the worker](a-distant-device-keeps-a-quota-from-moving.md).

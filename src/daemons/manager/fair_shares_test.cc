@@ -1,5 +1,4 @@
 // A manager and workers together, on the simulated clock.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -83,28 +82,24 @@ TEST(FairShares, ACacheIsAskedForItsDeviceThoughItsHostIsFirmOnTheOther) {
   EXPECT_TRUE(newcomer.claim({.blocks = 1100, .wait = true}, 3s));
 }
 
-bool gets_its_quota(Head head, Duration lag_of_device_1) {
+bool gets_its_quota(Head head, size_t slow, Duration lag) {
   ManagedPool pool(2, 128);
   TestHost limited(pool, raw(head));
   const TestHost other(pool, 1 - raw(head));
   control::Operator op(pool, pool.sites, {});
   EXPECT_TRUE(pool.run(op.set_quota(head, 100)).complete());
-  pool.lag[1] = lag_of_device_1;
+  pool.lag[slow] = lag;
   pool.pass(5s);
   return limited.claim({.blocks = 80, .wait = true}, 30s);
 }
 
 TEST(FairShares, AQuotaMovesBesideASlowDevice) {
-  for (const Duration lag : {250ms, 400ms}) {
-    for (const Head head : {Head{0}, Head{1}}) EXPECT_TRUE(gets_its_quota(head, lag)) << lag / 1ms;
+  for (const Duration lag : {250ms, 400ms, 500ms, 700ms, 900ms}) {
+    for (const Head head : {Head{0}, Head{1}}) {
+      for (const size_t slow : {0, 1})
+        EXPECT_TRUE(gets_its_quota(head, slow, lag)) << raw(head) << " " << slow << " " << lag / 1ms;
+    }
   }
-}
-
-// A known issue.
-TEST(FairShares, ExpectedToFailAQuotaMovesBesideADeviceThatTakesHalfASecond) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gets_its_quota(Head{1}, 500ms) && gets_its_quota(Head{0}, 700ms) &&
-                                      gets_its_quota(Head{1}, 700ms)),
-                          "");
 }
 
 TEST(FairShares, AShortRunIsGrantedBeforeAllOfItsPlaceIsFree) {

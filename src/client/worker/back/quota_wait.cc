@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kQuotaLook = 500us;      // for each device: busy siblings soon use up what was moved
 constexpr Duration kQuotaPatience = 800ms;  // so that a refusal still comes within a second
 constexpr Duration kSilenceLook = 25ms;
+constexpr Duration kLongestTrip = 1s;  // that is allowed for, since a want hides the worker's other claims
 
 Task<> end_if_silent(const Channel& channel, Instant from, std::function<void(Reply)> end) {
   Runtime& runtime = channel.runtime();
@@ -33,25 +34,34 @@ bool all_may_answer(const Router& router) {
   });
 }
 
+Duration longest_trip(const Router& router) {
+  Duration longest{};
+  for (const size_t device : members(router.live()))
+    longest = std::max(longest, router.tenancy(device)->session.claims().waits().lasting());
+  return std::min(longest, kLongestTrip);
+}
+
 }  // namespace
 
 Task<QuotaWait::Prospect> QuotaWait::look(Want want, Instant end, std::map<size_t, BlockCount> earlier) {
   const BlockCount blocks = want.blocks;
-  // The parts move only while every device answers.
-  if (router_.answering() != router_.serving()) co_return Prospect::kUnknown;
+  const DeviceSet silent = router_.serving() & ~router_.answering();
   looked_ = router_.runtime().now();
   std::vector<std::pair<size_t, Task<Reply>>> readings;
-  for (const size_t device : members(router_.serving())) {
+  for (const size_t device : members(router_.answering())) {
     readings.emplace_back(device, read_quota(router_.tenancy(device), end));
   }
   control::Policy policy;
   const bool is_first = earlier.empty();
   BlockCount held = 0;
+  for (const size_t device : members(silent)) held += router_.held(device);
+  bool has_all = silent.none();
   bool grants = false;
   std::optional<size_t> place;
   for (auto& [device, task] : readings) {
     const Reply reply = co_await task;
-    if (!reply.ok()) co_return Prospect::kUnknown;
+    has_all &= reply.ok();
+    if (!reply.ok()) continue;
     const auto reading = HeadReading::of(reply.payload);
     policy.merge(reading.quota());
     const BlockCount here = reading.held();
@@ -61,7 +71,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want, Instant end, std::map<size_
     grants |= here + blocks <= reading.policy.allotment.limit();
     if (reading.is_tended(reply.now)) place = place.value_or(device);
   }
-  quota_ = policy.limit(Head{}).value_or(0);
+  quota_ = policy.limit(Head{}).value_or(has_all ? 0 : quota_);
   if (grants) co_return Prospect::kNow;
   // The devices are not read at one moment, so a sibling that moved between two of them may count twice.
   if (place && held + blocks > quota_ && blocks <= quota_ && is_first) {
@@ -69,9 +79,11 @@ Task<QuotaWait::Prospect> QuotaWait::look(Want want, Instant end, std::map<size_
     const Prospect prospect = co_await again;
     co_return prospect;
   }
-  if (!place || held + blocks > quota_) co_return Prospect::kNone;
-  demand_.want_quota(blocks, want.runs_on ? place : std::nullopt);
-  co_return Prospect::kAfterAMove;
+  // The parts move only while every device answers the managers, who have more patience with a slow one.
+  const bool would_help = place && held + blocks <= quota_;
+  if (would_help) demand_.want_quota(blocks, want.runs_on ? place : std::nullopt, longest_trip(router_));
+  if (!has_all) co_return Prospect::kUnknown;
+  co_return would_help ? Prospect::kAfterAMove : Prospect::kNone;
 }
 
 Task<bool> QuotaWait::may_be_above(BlockCount quota) {
