@@ -13,4 +13,10 @@ Found by the independent check. Three to six hosts on links of 100 Mbit/s missed
 
 **A newcomer** that had booked nothing for 6 s had no such record, and was refused until one access got through. The device now lets the first access of one such host through in each 250 ms, which gives it a record.
 In a real overload that admits at most four more accesses a second, and they count in the backlog. A first try gave those turns to any host with no miss of its own, and the test's newcomer was still refused.
-`ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused` is the test. A second newcomer within the 250 ms is still refused, and so is a host whose first access was too short to show its pace.
+`ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused` is the test.
+
+**Further newcomers** within the 250 ms were still refused, and so was a host whose first access had been too short to show its pace. That was known from reading, and the test's model of a device then showed both: of 16 hosts that came at once, 15 were refused.
+Up to eight unused turns are now saved, and a host counts as untried for an access over twice as long as any that it has booked. The rate of trials is the same.
+With 1,000 hosts that seldom ask, at twice the device's pace, the goodput stays at 96%, with 20 misses in 10 s. 64 newcomers at once leave an overload 98%.
+A tenth newcomer at the same instant can be refused, but nine more hosts then have accesses under way, and no miss has shown whether the device can bear them.
+The tests are `NorSeveralNewcomersNorOneThatBeganWithAShortAccess` and `ACrowdOfNewcomersDoesNotSpoilAnOverloadsGoodput`.

@@ -12,6 +12,7 @@ constexpr Duration kForgottenIn = 3 * kDoublesIn;
 constexpr Duration kSampleTime = 50ms;
 constexpr Duration kHalfLife = 1s;
 constexpr Duration kBetweenTrials = 250ms;
+constexpr int kMostSavedTrials = 8;
 // A line that has stood still this long has died, or given up.
 constexpr Duration kLapse = 250ms;
 // Of what the device moves in a timeout, one host's urgency can deny others no more than this.
@@ -129,11 +130,13 @@ Crowding Bookings::book(const Caller& caller, const Booking& booking, DeviceTime
   if (allowance < 1 && booking.kind == Booking::Kind::kAsk &&
       backlog(host, caller.slot, booking, now) > allowance * favour(host)) {
     // The others may all be slow by themselves, and only an access that is let through can show that.
-    const bool is_untried = host.served == 0 && host.miss.allowance(now, booking.timeout) >= 1;
+    // One that was much shorter may not have shown its host's pace.
+    const bool is_untried = bytes > 2 * host.longest && host.miss.allowance(now, booking.timeout) >= 1;
     if (!is_untried || now < tried_at_ + kBetweenTrials) return Crowding::kBusy;
-    tried_at_ = now;
+    tried_at_ = std::max(tried_at_, now - kMostSavedTrials * kBetweenTrials) + kBetweenTrials;
   }
   Line& line = host.lines[caller.slot];
+  host.longest = std::max(host.longest, bytes);
   host.served += std::max(bytes - line.owed, 0.0);
   line = {bytes, std::max(line.deadline, now + booking.timeout), now, moved_by(caller.head, caller.slot)};
   return allowance < 1 ? Crowding::kSome : Crowding::kNone;

@@ -43,7 +43,8 @@ class Bookings {
   };
   struct Host {
     std::map<Slot, Line> lines;
-    double served = 0;  // bytes, which fade
+    double served = 0;   // bytes, which fade
+    double longest = 0;  // of its bookings
     double sample = 0;
     double best_pace = 0;    // since its last miss
     double others_pace = 0;  // as pace_, but without it

@@ -201,6 +201,36 @@ TEST_F(Crowd, ManyHostsThatAreSlowByThemselvesGetNoNewcomerRefused) {
   EXPECT_EQ(hosts[16].refused, 0);
 }
 
+TEST_F(Crowd, NorSeveralNewcomersNorOneThatBeganWithAShortAccess) {
+  add_hosts(16, 1);
+  for (Host& host : hosts) host.most_per_step = kBytesPerStep / 128;
+  for (const Duration apart : {0ms, 20ms, 100ms}) {
+    offer(2, 7s, 16);
+    for (int count = 0; count < 4; ++count) {
+      add_hosts(1, 1);
+      ask(hosts.back(), 32 * kMiB);
+      EXPECT_EQ(hosts.back().refused, 0) << count << " " << apart / 1ms;
+      offer(2, apart, 16);
+    }
+  }
+  offer(2, 7s, 16);
+  add_hosts(1, 1);
+  for (const uint64_t size : {2 * kMiB, 32 * kMiB}) {
+    ask(hosts.back(), size);
+    offer(2, 300ms, 16);
+  }
+  EXPECT_EQ(hosts.back().refused, 0);
+}
+
+TEST_F(Crowd, ACrowdOfNewcomersDoesNotSpoilAnOverloadsGoodput) {
+  add_hosts(128, 1);
+  offer(2, 5s, 64);
+  forget_counts();
+  for (size_t host = 64; host < 128; ++host) ask(hosts[host], 32 * kMiB);
+  offer(2, 2s, 64);
+  EXPECT_GT(goodput(2s), 0.9);
+}
+
 TEST_F(Crowd, WhatDeadHostsHadBookedIsSoonForgotten) {
   add_hosts(16, 8);
   offer(2, 2s, 16);
