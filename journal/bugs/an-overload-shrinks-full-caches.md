@@ -13,7 +13,7 @@
 
 What is still missing at the worst moment lies in reserves, in claims that are on their way to their programs, and in debts that were paid and are not yet claimed.
 
-**Cost.** With no manager left, a cache with a backlog can keep to its last share for 30 s, where it did for 5.
+**A fault of this fix.** The 30 s held [with no manager too](a-swamped-cache-keeps-a-dead-managers-share.md).
 
 **Tests.** `Bench.ABacklogOfInsertsReleasesNothing`, and `Backlog` in `figures_test.cc`.
 

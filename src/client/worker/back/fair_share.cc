@@ -29,8 +29,8 @@ void FairShare::follow(const Figures& fresh, Instant until) {
 }
 
 void FairShare::remember_longer() {
-  if (had_figures_lately())
-    remembered_until_ = std::clamp(runtime_.now() + kMemory, remembered_until_, until_ + kLongestLapse);
+  if (!had_figures_lately()) return;
+  remembered_until_ = std::clamp(managed_at_ + kMemory, remembered_until_, until_ + kLongestLapse);
 }
 
 bool FairShare::is_contested() const {

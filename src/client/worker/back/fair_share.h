@@ -22,6 +22,7 @@ class FairShare {
   // Figures lapse in an overload too, so that alone does not show that there is room.
   bool had_figures_lately() const { return runtime_.now() < remembered_until_; }
   void remember_longer();  // the worker is overloaded
+  void note_manager(Instant at_work) { managed_at_ = std::max(managed_at_, at_work); }
   bool room_is_short() const { return had_figures_lately() || demand_.is_pressing(); }
   std::optional<BlockCount> recent_limit() const {
     return last_limit_ && had_figures_lately() ? last_limit_ : std::nullopt;
@@ -70,6 +71,7 @@ class FairShare {
   BlockCount not_others_ = 0;  // blocks that were free or its own, by the latest figures
   Instant until_ = Instant::min() + kFiguresLast;
   Instant remembered_until_ = Instant::min();
+  Instant managed_at_ = Instant::min();
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
 };

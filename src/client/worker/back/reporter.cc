@@ -7,6 +7,7 @@ namespace tenure::worker {
 namespace {
 
 using enum WorkerRecord::Flag;
+using control::ManagersBoard;
 
 constexpr Duration kAmpleLookInterval = 1s;
 constexpr Duration kShortestLookInterval = 20ms;
@@ -79,15 +80,21 @@ Task<> Reporter::look_on(size_t device, std::optional<WorkerRecord> record) {
   constexpr size_t kOwn = offsetof(WorkerRecord, held);
   const Address own = session.layout().records.at(Layout::slot_index(self.head, self.slot)) + kOwn;
   if (record) std::ignore = session.claims().store(own, bytes_of(*record).subspan(kOwn));
-  const Range range = figures_range(session.layout(), self.head, router_.devices());
-  const Reply reply = co_await session.claims().load(range.address, range.length);
+  const std::array<Range, 2> ranges{
+      {figures_range(session.layout(), self.head, router_.devices()),
+       {ManagersBoard::at(session.layout(), offsetof(ManagersBoard, tended)), sizeof(DeviceTime)}}};
+  const bool misses_figures = !share_.figures() && share_.had_figures_lately();
+  const Reply reply = co_await session.claims().load(std::span(ranges).first(misses_figures ? 2 : 1));
   session.should_retry(reply.status, reply.cause);
   failed_[device] = !reply.ok();
   if (session.lost()) changed_();
   if (!reply.ok() || closed_) co_return;
+  if (misses_figures)
+    share_.note_manager(sent -
+                        (reply.now - read_as<DeviceTime>(ByteView(reply.payload).last(sizeof(DeviceTime)))));
 
   // A manager that was paused may have stored older figures over newer ones.
-  const Figures fresh = decode_figures(reply.payload);
+  const Figures fresh = decode_figures(ByteView(reply.payload).first(ranges[0].length));
   if (reply.now - fresh.polled > kFiguresLast - kChorePeriod - kLookInterval)
     unsettle();                                          // or they would lapse
   if (raw(fresh.place) >= router_.devices()) co_return;  // it has yet to hear of that device
