@@ -22,6 +22,6 @@ Models that tested these fixes found three more cases. Each was then run on real
 It now adds no more than others could give on the host's own devices: `NoRoomIsKeptForSuchAHostThatItCouldNeverUse`.
 A model that tested the fix found that too, and that others' growth was curbed as if such hosts could take the whole pool: 193 of 350 claims were refused with 2,526 blocks free. They now count only for what they can reach: `TwoSuchHostsCurbNobodyOnTheDeviceThatTheyLack`.
 
-**Not covered.** Hosts that lack different devices are not weighed against each other.
+Hosts that lack different devices [were mended later](hosts-that-lack-different-devices.md).
 
 **Tests.** `AnIdleHostPaysItsDebtWhereSuchAHostCanUseIt`, `AHostWithAQuotaMovesForSuchAHost` and `TwoSuchHostsShareTheDeviceThatTheyHave` in `water_level_test.cc`, and `confined_host_test.cc`.

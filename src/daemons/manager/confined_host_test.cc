@@ -14,24 +14,13 @@ void fill(TestHost& host) {
   while (host.claim({kClaim})) continue;
 }
 
-// Each releases its oldest claim when it is refused.
-void compete(ManagedPool& pool, std::initializer_list<TestHost*> hosts, Duration time) {
-  for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(2ms)) {
-    for (TestHost* host : hosts) {
-      if (host->claim({kClaim}) || host->held.empty()) continue;
-      host->core.drop(std::move(host->held.front()));
-      host->held.erase(host->held.begin());
-    }
-  }
-}
-
 // The cache pays with parts of claims.
 TEST(ConfinedHost, GetsItsShareFromAnIdleCache) {
   ManagedPool pool(2, kEach);
   TestHost cache(pool, 1);
   TestHost confined(pool, 0, 1);
   fill(cache);
-  compete(pool, {&confined}, 3s);
+  compete(pool, {&confined}, kClaim, 3s);
   EXPECT_GT(confined.blocks(), 0.9 * kEach);
   EXPECT_GT(cache.blocks(), 0.9 * kEach);
 }
@@ -46,7 +35,7 @@ TEST(ConfinedHost, GetsItsShareFromAHostThatKeepsItsQuota) {
   pool.pass(2s);
   fill(cache);
   ASSERT_EQ(cache.blocks(), kQuota);
-  compete(pool, {&cache, &confined}, 10s);
+  compete(pool, {&cache, &confined}, kClaim, 10s);
   EXPECT_GT(confined.blocks(), 0.9 * kEach);
   EXPECT_GT(cache.blocks(), 0.9 * kQuota);
 }
@@ -56,9 +45,22 @@ TEST(ConfinedHost, SharesItsDeviceWithAnother) {
   TestHost cache(pool, 1, 1);
   TestHost confined(pool, 0, 1);
   fill(cache);
-  compete(pool, {&cache, &confined}, 10s);
+  compete(pool, {&cache, &confined}, kClaim, 10s);
   EXPECT_GT(confined.blocks(), 0.9 * kEach / 2);
   EXPECT_GT(cache.blocks(), 0.9 * kEach / 2);
+}
+
+TEST(ConfinedHost, SharesWithOneThatLacksFewerDevices) {
+  for (const auto& [first, second] : {std::pair<size_t, size_t>(2, 1), {3, 2}, {3, 1}}) {
+    ManagedPool pool(4, kEach);
+    TestHost cache(pool, 1, first);
+    TestHost confined(pool, 0, second);
+    fill(cache);
+    compete(pool, {&cache, &confined}, kClaim, 10s);
+    const BlockCount due = std::min(first * kEach / 2, second * kEach);
+    EXPECT_GT(confined.blocks(), due * 9 / 10) << first << " " << second;
+    EXPECT_GT(cache.blocks(), (first * kEach - due) * 9 / 10) << first << " " << second;
+  }
 }
 
 }  // namespace

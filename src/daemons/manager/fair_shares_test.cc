@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <random>
 
 #include "control/pool/operator.h"
 #include "daemons/manager/testing_hosts.h"
@@ -80,6 +81,35 @@ TEST(FairShares, ACacheIsAskedForItsDeviceThoughItsHostIsFirmOnTheOther) {
   ASSERT_TRUE(plain.claim({2048}) && cache.claim({2048}));
   cache.listen();
   EXPECT_TRUE(newcomer.claim({.blocks = 1100, .wait = true}, 3s));
+}
+
+TEST(FairShares, ASmallClaimGetsBlocksThatAreTooFewForAnyUsualOne) {
+  ManagedPool pool(32, 256);
+  TestHost quiet(pool, 0);
+  TestHost cache(pool, 1);
+  for (int count = 0; count < 30; ++count) ASSERT_TRUE(quiet.claim({140}));
+  cache.listen();
+  for (const BlockCount blocks : {10, 100, 10}) {
+    compete(pool, {&cache}, 120, 4s);
+    EXPECT_TRUE(quiet.claim({blocks})) << blocks;
+  }
+}
+
+TEST(FairShares, ANewcomerThatReleasesALargeClaimWhenRefusedGetsItsDueBesideSmallClaims) {
+  constexpr BlockCount kPool = 4096;
+  for (const BlockCount devices : {2, 4, 16}) {
+    for (const BlockCount claim : {20, 60}) {
+      ManagedPool pool(devices, kPool / devices);
+      TestHost holder(pool, 0);
+      TestHost newcomer(pool, 1);
+      holder.listen();
+      while (holder.claim({2})) continue;
+      std::ranges::shuffle(holder.held, std::mt19937(claim));
+      compete(pool, {&newcomer}, claim, 10s);
+      EXPECT_GE(newcomer.blocks() + claim * (devices + 1), kPool / 2 * 9 / 10) << devices << " " << claim;
+      EXPECT_GE(holder.blocks(), kPool / 2 * 9 / 10) << devices << " " << claim;
+    }
+  }
 }
 
 bool gets_its_quota(Head head, size_t slow, Duration lag) {

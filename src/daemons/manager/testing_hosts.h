@@ -99,4 +99,16 @@ class TestHost {
   std::vector<Runtime::Timer> answering_;
 };
 
+// Each releases its oldest claim when it is refused.
+inline void compete(ManagedPool& pool, std::initializer_list<TestHost*> hosts, BlockCount claim,
+                    Duration time) {
+  for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(2ms)) {
+    for (TestHost* host : hosts) {
+      if (host->claim({claim}) || host->held.empty()) continue;
+      host->core.drop(std::move(host->held.front()));
+      host->held.erase(host->held.begin());
+    }
+  }
+}
+
 }  // namespace tenure::manager

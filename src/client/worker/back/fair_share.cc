@@ -55,7 +55,7 @@ BlockCount FairShare::held_on(DeviceSet devices) const {
 }
 
 BlockCount FairShare::held() const {
-  return held_on(figures_ ? figures_->counted | figures_->draining : ~DeviceSet());
+  return held_on(figures_ ? figures_->counted | figures_->marked : ~DeviceSet());
 }
 
 BlockCount FairShare::to_move(size_t device) const {

@@ -53,7 +53,7 @@ class Cache {
       for (size_t device = 0; const device::Rig& rig : pool.rigs) {
         left = beyond(left, rig.record(0).owned);
         if (rig.header().is_draining()) {
-          figures.draining |= 1U << device;
+          figures.marked |= 1U << device;
         } else {
           figures.counted |= 1U << device;
           figures.free[device] = rig.header().free;
