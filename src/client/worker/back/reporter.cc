@@ -89,9 +89,10 @@ Task<> Reporter::look_on(size_t device, std::optional<WorkerRecord> record) {
   failed_[device] = !reply.ok();
   if (session.lost()) changed_();
   if (!reply.ok() || closed_) co_return;
-  if (misses_figures)
-    share_.note_manager(sent -
-                        (reply.now - read_as<DeviceTime>(ByteView(reply.payload).last(sizeof(DeviceTime)))));
+  if (misses_figures) {
+    const auto tended = read_as<DeviceTime>(ByteView(reply.payload).last(sizeof(DeviceTime)));
+    share_.note_manager(sent - (reply.now - tended));
+  }
 
   // A manager that was paused may have stored older figures over newer ones.
   const Figures fresh = decode_figures(ByteView(reply.payload).first(ranges[0].length));
