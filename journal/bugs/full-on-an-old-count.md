@@ -15,3 +15,16 @@
   | Counts of 5 ms, and 1/128 | 34 |
   | Counts of 5 ms and four round trips | 35 at full size, though it passes at an eighth |
 - **Tests.** `src/client/worker/middle/claimer_test.cc`: `AClaimThatLostARaceLeavesOnlyTheLastBlocksOfADeviceThatQueues`, and `ExpectedToFailOnASlowLinkAClaimIsNotRefusedOnOldNews`.
+
+## A second attempt
+
+The old count is needed only where links queue, so it was kept for those alone. The same test, in round trips:
+
+| Counts of 100 ms are believed | An eighth of the size | Full size |
+|---|---|---|
+| On any slow link, as now | 17 | 13 |
+| Never, but all devices are asked at once, congested ones too | 32 | |
+| Only while round trips are twice the quickest | 26 | **57** |
+| Only while they are a quarter longer | 18 | |
+
+By the time that round trips have doubled, it seems too late to stop asking. The last rule would leave the bug on any link that has some load. None was kept.
