@@ -7,7 +7,7 @@ Found by models that tested the core and the operator's tools. The tests are in 
 | After `device remove`, hosts got neither their share nor their quota until a manager had the new file | An earlier fix ended fences for silence on a removed device. Hosts stayed live there, so managers looked there for their records | Shares and allotments leave out a device that the policy removes |
 | Meanwhile every host was reported as stalled | The same: they are silent there | So does a host's state |
 | A device and a manager that were replaced from `machines/` lifted a ban, and shrank the quorum to one | Managers are added by hand, and nothing told those copies. The two replacements founded a pool of their own | Each complete change of policy gives those folders the admin folder's file, if the pool has as many managers as that |
-| A replaced device let a former member into the shared cache | The same, for `share_cache` | The same, but that needs a change between the edit and the replacement. So the runbook takes the file from the folder's top, and `health` names a device that admits a former member |
+| A replaced device let a former member into the shared cache | The same, for `share_cache` | [The policy keeps the end of a membership](../edits-of-members.md). A warning in `health` and the runbook came first, and left the hole open. The test is in `tests/cache/test_members.py` |
 | After a move, a replaced lone manager founded a pool on the old server | The same, for `address` | A move is such a change |
 
 - **Not chosen.** `health` names such copies, but that alone leaves the trap in place. Symbolic links do not survive `tar` or `rsync -a`.

@@ -1,12 +1,15 @@
-"""Membership of the pool-wide cache is a host's, and not its head's. No device here gets a new file."""
+"""Membership of the pool-wide cache is a host's and not its head's, and no old file brings it back."""
 
+import json
 import re
+import shutil
 
 import pytest
 
 import tenure
 from fixtures import PATIENT
 from harness import wait_until
+from monitoring import problems
 from tenure.cache import Cache
 
 
@@ -65,3 +68,79 @@ def test_a_replacement_after_an_unfinished_removal_asks_for_the_devices_files(ra
     for path, contents in folder.items():  # as if it had failed after the revocation
         path.write_bytes(contents)
     assert "the devices' machines" in rack.tenure("host", "replace", "h1").stdout
+
+
+def edit(rack, member, *machines):
+    """Sets h1's `share_cache` by hand, so that the copies under machines/ stay as they were."""
+    file = rack.admin / "cluster.toml"
+    file.write_text(re.sub(r"(head = 1\nshare_cache = )\w+", rf"\g<1>{json.dumps(member)}", file.read_text()))
+    for machine in machines:
+        shutil.copy(file, rack.top / machine)
+
+
+def wait_saved(rack, machine, name, member):
+    def is_saved():
+        files = (json.loads(file.read_text()) for file in (rack.top / machine).rglob(name))
+        return any((e["head"], e["share_cache"]) == (1, member) for f in files for e in f.get("members", []))
+
+    wait_until(is_saved)
+
+
+def opens(rack, head):
+    try:
+        with Cache(rack.top / f"h{head}", head, shared=True, timeout=10 * PATIENT) as cache:
+            return cache.set("probe", b"value")
+    except tenure.Unavailable as error:
+        assert "no member" in str(error)
+        return None
+
+
+@pytest.fixture
+def pair(start_rack):
+    rack = start_rack(hosts=2, managers=1)
+    admit(rack, "01")
+    wait_saved(rack, "d0", "members.json", True)
+    for head in 0, 1:
+        shared_cache(rack, f"h{head}", head).close()
+    return rack
+
+
+@pytest.mark.parametrize("stopped", [False, True], ids=["running", "stopped"])
+def test_a_replacement_with_an_old_file_admits_no_former_member(pair, stopped):
+    if stopped:
+        pair.power_off("d0")
+    edit(pair, False, "d0")
+    if stopped:
+        pair.start("d0")
+    wait_saved(pair, "m0", "policy.json", False)
+    pair.power_off("m0")
+    pair.power_off("d0")
+    shutil.rmtree(pair.top / "d0")
+    pair.install("d0")
+    (pair.top / "d0/cluster.toml").touch()
+    pair.start("d0")
+    pair.start("m0")
+    pair.wait_live(0, 1)
+    wait_until(lambda: opens(pair, 0))
+    assert not opens(pair, 1)
+    wait_until(lambda: opens(pair, 1) is None)
+
+    wait_saved(pair, "d0", "members.json", True)
+    edit(pair, True, "d0")
+    wait_until(lambda: ("config-differs", "Host h1") in problems(pair))
+    edit(pair, False, "d0")
+    wait_saved(pair, "d0", "members.json", False)
+    pair.power_off("d0")
+    edit(pair, True, "d0")
+    pair.start("d0")
+    pair.wait_live(0, 1)
+    wait_until(lambda: opens(pair, 1))
+
+
+def test_the_end_of_a_membership_reaches_a_device_that_keeps_its_old_file(pair):
+    edit(pair, True, "m0")
+    wait_saved(pair, "m0", "members.json", True)
+    edit(pair, False, "m0")
+    wait_until(lambda: opens(pair, 1) is None)
+    edit(pair, True, "m0")
+    wait_until(lambda: opens(pair, 1))

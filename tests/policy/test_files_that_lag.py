@@ -2,7 +2,6 @@
 
 import pytest
 
-import tenure
 from harness import wait_until
 from monitoring import address, get, problems, wait_ready
 from sharing import start_with_a_stale_file
@@ -51,15 +50,3 @@ def test_a_manager_that_has_not_heard_of_a_new_member_raises_no_alert(configure)
     file = cluster.dir / "cluster.toml"
     file.write_text(file.read_text().replace("share_cache = true", "share_cache = false"))
     assert "config-differs" not in get(wait_ready(address(cluster, "manager")), "/metrics")[1]
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="members are in each device's file, not in the policy", raises=pytest.fail.Exception
-)
-def test_a_device_with_an_old_file_admits_no_former_member(configure, open_cache):
-    cluster, _ = start_with_a_stale_file(configure, 0, devices=1)
-    file = cluster.dir / "cluster.toml"
-    file.write_text(file.read_text().replace("share_cache = true", "share_cache = false"))
-    with pytest.raises(tenure.Unavailable, match="no member"):
-        open_cache(cluster, 1, shared=True)

@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/pool/members_file.h"
 #include "core/config/config.h"
 #include "core/config/config_file.h"
 #include "core/net/side_thread.h"
@@ -11,21 +12,38 @@ namespace tenure::control {
 
 class ConfigWatch {
  public:
-  ConfigWatch(net::Loop& loop, cluster::Config config, std::function<void(const cluster::Config&)> changed)
+  // For a daemon that has a copy of the policy. `merge` is called at the start, and after each change.
+  struct Members {
+    cluster::Path disk;
+    std::function<void(const MemberEdits&)> merge;
+  };
+
+  ConfigWatch(net::Loop& loop, cluster::Config config, std::function<void(const cluster::Config&)> changed,
+              Members members = {})
       : dir_(config.dir),
         changed_(std::move(changed)),
+        merge_(std::move(members.merge)),
         last_(std::move(config)),
-        disk_(loop),
-        looking_(look(loop).in_background()) {}
+        disk_(loop) {
+    if (merge_) merge_(members_.emplace(members.disk).follow(last_));
+    looking_ = look(loop).in_background();
+  }
 
  private:
+  struct Change {
+    cluster::Config config;
+    MemberEdits edits;
+  };
+
   Task<> look(net::Loop& loop) {
     for (;;) {
+      if (members_) std::ignore = disk_.run([this] { return members_->save(); });
       co_await sleep(loop, 500ms);
-      Task<std::optional<cluster::Config>> reading = disk_.run([this] { return read_if_changed(); });
-      const std::optional<cluster::Config> config = co_await reading;
+      Task<std::optional<Change>> reading = disk_.run([this] { return read_if_changed(); });
+      const std::optional<Change> change = co_await reading;
       try {
-        if (config) changed_(*config);
+        if (change) changed_(change->config);
+        if (change && merge_) merge_(change->edits);
       } catch (const std::exception& error) {
         warn(error.what());
       }
@@ -34,18 +52,19 @@ class ConfigWatch {
 
   // It goes by the text, since a new file may have the old one's time. The first look always loads, since the
   // file may have changed while the daemon was starting.
-  std::optional<cluster::Config> read_if_changed() {
+  std::optional<Change> read_if_changed() {
     try {
       std::string text = read_file(dir_ / cluster::kConfigFile);
-      std::optional<cluster::Config> config;
+      std::optional<Change> change;
       if (text != text_) {
-        config = cluster::parse_config(dir_, text);
-        check_edit(last_, *config);
-        last_ = *config;
+        cluster::Config config = cluster::parse_config(dir_, text);
+        check_edit(last_, config);
+        last_ = std::move(config);
+        change = {last_, members_ ? members_->follow(last_) : MemberEdits()};
       }
       text_ = std::move(text);
       failure_.clear();
-      return config;
+      return change;
     } catch (const std::exception& error) {
       if (std::exchange(failure_, error.what()) != error.what()) warn(failure_);
       return std::nullopt;
@@ -56,7 +75,9 @@ class ConfigWatch {
 
   const cluster::Path dir_;
   const std::function<void(const cluster::Config&)> changed_;
-  cluster::Config last_;  // these three are the side thread's
+  const std::function<void(const MemberEdits&)> merge_;
+  cluster::Config last_;  // these four are the side thread's
+  std::optional<MembersFile> members_;
   std::optional<std::string> text_;
   std::string failure_;
   net::SideThread disk_;

@@ -70,6 +70,7 @@ void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
     if (settings != HeadPolicy()) combine(ours.heads[head], settings, kHeadFields, rule);
   }
   ours.pool_name = std::max(ours.pool_name, theirs.pool_name);
+  ours.merge_members(theirs.members);
 }
 
 template <typename Settings, size_t kCount>
@@ -211,6 +212,10 @@ void Policy::merge(const Policy& other) {
   combine(*this, other, larger);
 }
 
+void Policy::merge_members(const MemberEdits& edits) {
+  for (const auto& [head, edit] : edits) members[head] = std::max(members[head], edit);
+}
+
 uint32_t Policy::highest_counter() const {
   return std::max({highest_decided(*this), highest_of(pool, kPoolFields), managers.counter(),
                    std::ranges::max(servers).counter()});
@@ -258,6 +263,27 @@ std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> site
   return parts;
 }
 
+Json format_member_edits(const MemberEdits& edits) {
+  Json list = Json::array();
+  for (const auto& [head, edit] : edits) {
+    list.push_back({{"head", raw(head)},
+                    {"holder", edit.holder()},
+                    {"edited", edit.millis()},
+                    {"share_cache", edit.is_member()}});
+  }
+  return list;
+}
+
+MemberEdits parse_member_edits(const Json& list) {
+  MemberEdits edits;
+  for (const Json& entry : list) {
+    edits[static_cast<Head>(number_in(entry, "head", kMaxHeads - 1))] =
+        MemberEdit(number_in(entry, "holder", holder_of(UINT32_MAX)),
+                   number_in(entry, "edited", MemberEdit::kLastMillis), entry.at("share_cache"));
+  }
+  return edits;
+}
+
 std::string format_policy(const Policy& policy) {
   Json file = {{"version", kFileVersion}, {"pool", Json::object()}, {"heads", Json::array()}};
   put(file["pool"], policy.pool, kPoolFields);
@@ -274,6 +300,7 @@ std::string format_policy(const Policy& policy) {
   }
   if (policy.founded != 0) file["founded"] = policy.founded;
   if (policy.pool_name != 0) file["pool_name"] = policy.pool_name;
+  if (!policy.members.empty()) file["members"] = format_member_edits(policy.members);
   return file.dump(2) + "\n";
 }
 
@@ -306,6 +333,7 @@ Policy parse_policy(std::string_view text) {
     }
     if (file.contains("founded")) policy.founded = number_in(file, "founded", UINT64_MAX);
     if (file.contains("pool_name")) policy.pool_name = number_in(file, "pool_name", UINT32_MAX);
+    policy.members = parse_member_edits(file.value("members", Json::array()));
     refuse_what_no_command_sets(policy);
     return policy;
   } catch (const Json::exception& error) {

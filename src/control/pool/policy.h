@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -79,6 +80,7 @@ struct Policy {
   std::array<Setting, kMaxDevices> servers{};
   // On a manager's disk; 0 until it is stamped. A device's copy needs none, since its key says whose it is.
   uint32_t pool_name = 0;
+  MemberEdits members;  // of the pool-wide cache. They have no counter, and so belong to no founding
 
   bool bans(Head head) const { return heads.contains(head) && heads.at(head).banned.value() != 0; }
   bool drains(size_t device) const;
@@ -98,6 +100,7 @@ struct Policy {
   // Takes the larger of each setting, so the order of merges does not matter. A policy of an earlier
   // founding gives only the settings that the later one has never made, and orders no fence.
   void merge(const Policy& other);
+  void merge_members(const MemberEdits& edits);
   uint32_t highest_counter() const;
   // Whether nothing was ever decided under it. Its first managers and servers name themselves, and raise
   // the floor.
@@ -150,5 +153,7 @@ std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> site
 // The file on a manager's disk. Parsing throws std::runtime_error.
 std::string format_policy(const Policy& policy);
 Policy parse_policy(std::string_view text);
+nlohmann::ordered_json format_member_edits(const MemberEdits& edits);
+MemberEdits parse_member_edits(const nlohmann::ordered_json& list);
 
 }  // namespace tenure::control

@@ -19,7 +19,8 @@ constexpr uint32_t kBirthGap = 256;
 
 Setting order_of(Setting fence) { return {fence.counter(), fence.author(), 0}; }
 
-void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting wanted) {
+template <typename Bits>
+void raise_to(std::vector<Cas>& writes, Address address, Bits held, Bits wanted) {
   if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
 }
 
@@ -144,6 +145,10 @@ std::vector<Cas> settings_missing(const Layout& layout, const Replica& copy, con
   raise_to(writes, Roll::at(layout, offsetof(Roll, managers)), copy.roll.managers, policy.managers);
   for (size_t device = 0; copy.roll.server != ServerName{} && device < kMaxDevices; ++device) {
     raise_to(writes, layout.servers.at(device), copy.servers[device], policy.servers[device]);
+  }
+  for (const auto& [head, wanted] : policy.members) {
+    if (!copy.members.empty())
+      raise_to(writes, layout.member_edits.at(raw(head)), copy.members[raw(head)], wanted);
   }
   // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
   // or a party with an old disk would take these settings for an earlier founding's, and raise its own
@@ -435,14 +440,18 @@ Policy Replica::policy() const {
     const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};
     if (settings != HeadPolicy()) policy.heads.emplace(static_cast<Head>(head), settings);
   }
+  for (size_t head = 0; head < members.size(); ++head) {
+    if (members[head] != MemberEdit()) policy.members.emplace(static_cast<Head>(head), members[head]);
+  }
   return policy;
 }
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
 Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* mirror) {
-  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlFront)},
+  const std::array<Range, 4> ranges{{{layout.header.start, sizeof(ControlFront)},
                                      {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)},
-                                     {layout.servers.start, sizeof(Replica::servers)}}};
+                                     {layout.servers.start, sizeof(Replica::servers)},
+                                     {layout.member_edits.start, kMaxHeads * sizeof(MemberEdit)}}};
   // What the header says of the records must have held before they were read.
   const auto standing = [](const auto& seen) {
     const ControlHeader& header = seen.header;
@@ -450,7 +459,8 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* 
                       ManagersBoard::of(header).turns, Roll::of(header).managers);
   };
   for (bool has_names = channel.features().has(Feature::kQuorum);;) {
-    Future<Reply> policy = channel.load(std::span(ranges).first(has_names ? 3 : 2));
+    const bool has_members = channel.features().has(Feature::kMemberEdits);
+    Future<Reply> policy = channel.load(std::span(ranges).first(has_members ? 4 : has_names ? 3 : 2));
     Replica copy;
     const uint64_t link = channel.links_opened();
     const bool mirrors = mirror != nullptr && channel.features().has(Feature::kManyDevices);
@@ -464,6 +474,8 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* 
     const ByteView rest = ByteView(reply.payload).subspan(sizeof front);
     copy.roll = Roll::of(front.header);
     if (copy.roll.server != ServerName{} && !std::exchange(has_names, true)) continue;
+    if (has_members != channel.features().has(Feature::kMemberEdits)) continue;
+    if (has_members) copy.members = read_all<MemberEdit>(rest.last(ranges[3].length));
     copy.records = read_all<PolicyRecord>(rest.first(ranges[1].length));
     if (has_names) copy.servers = read_as<decltype(copy.servers)>(rest.subspan(ranges[1].length));
     if (standing(front) == standing(copy.heads)) co_return copy;

@@ -15,7 +15,8 @@ struct Replica {
   Heads heads;
   std::vector<PolicyRecord> records;  // by Head, for all kMaxHeads
   std::array<Setting, kMaxDevices> servers{};
-  Roll roll;  // as it was before the rest was read
+  Roll roll;                        // as it was before the rest was read
+  std::vector<MemberEdit> members;  // by Head, or none if the device keeps none
 
   bool ok() const { return heads.ok(); }
   bool admitting() const { return heads.header.admitting != 0; }

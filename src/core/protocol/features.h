@@ -17,6 +17,7 @@ enum class Feature : uint8_t {
   kLetters = 8,        // the pool-wide cache
   kFenceWorkers = 9,   // see Fence::workers_only
   kStripes = 10,       // see greeting.h
+  kMemberEdits = 11,   // the annex has those
   kDrainReports = 12,  // see drain_report.h
   kGcm = 13,           // records are sealed with AES-256-GCM
   kPadding = 14,       // a frame's header may be followed by padding
@@ -41,6 +42,7 @@ struct Features {
 inline constexpr Features kOwnFeatures = Features()
                                              .with(Feature::kPackedFrames)
                                              .with(Feature::kStripes)
+                                             .with(Feature::kMemberEdits)
                                              .with(Feature::kDrainReports)
                                              .with(Feature::kGcm)
                                              .with(Feature::kPadding)

@@ -237,6 +237,7 @@ class Running {
     return true;
   }
 
+  void merge(const MemberEdits& edits) { manager_.merge(edits); }
   const Manager& manager() const { return manager_; }
 
  private:
@@ -277,9 +278,11 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   if (servers_file.is_of_another_cluster()) policy_file.forget_servers();  // a copied folder has its own
   Disk disk(loop, std::move(policy_file), std::move(servers_file));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
-  const control::ConfigWatch watch(loop, config, [&](const cluster::Config& now) {
+  const auto follow = [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk, running->manager().caught_up());
-  });
+  };
+  const auto merge = [&](const MemberEdits& edits) { running->merge(edits); };
+  const control::ConfigWatch watch(loop, config, follow, {config.managers[index].state, merge});
   // Each new manager takes the last one's place, so the companion's reference stays good.
   const std::shared_ptr<void> beside =
       companion(loop, running->manager(), [&disk] { return disk.problem(); });

@@ -45,6 +45,10 @@ class Manager {
   void extend(std::span<const control::Site> devices);
 
   void set_weights(control::Weights weights) { fair_shares_.set_weights(std::move(weights)); }
+  void merge(const MemberEdits& edits) {
+    policy_.merge_members(edits);
+    if (!edits.empty()) policy_due_.notify();
+  }
 
   // The latest poll of each device.
   std::vector<control::Heads> polls() const;

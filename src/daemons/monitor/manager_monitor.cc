@@ -71,6 +71,7 @@ class ManagerSite {
     picture.status = co_await control::read_summary(*view, kStatusLimit);
     // A manager's own file need not have the latest members.
     for (control::DeviceSummary& device : picture.status.devices) device.former_members.clear();
+    for (control::HostSummary& host : picture.status.hosts) host.is_shut_out = false;
     std::vector<control::Heads> heads;
     for (const control::DeviceStatus& device : picture.status.pool.devices) {
       heads.push_back(device.heads);

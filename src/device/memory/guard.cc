@@ -106,7 +106,7 @@ bool may_swap(const Caller& caller, const Layout& layout, Address address, uint6
   if (!caller.is_live()) return false;
   if (address == layout.header.start + offsetof(ControlHeader, admitting)) return caller.is_manager();
   if (layout.policy.contains(address) || layout.later_devices.contains(address) ||
-      layout.servers.contains(address))
+      layout.servers.contains(address) || layout.member_edits.contains(address))
     return caller.is_manager() && to >= from;
   if (layout.offers.contains(address)) {
     const auto inbox = static_cast<Head>(layout.offers.index_of(address) / kOffersPerHead);

@@ -293,7 +293,7 @@ std::string Lines::refusal_by(size_t device) const {
     return "the pool's devices have no pool-wide cache: upgrade them";
   return fmt::format(
       "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in the admin "
-      "folder's cluster.toml, and copy that to every device",
+      "folder's cluster.toml, and copy that to every device. If they have it, run `tenure health`",
       raw(head()));
 }
 

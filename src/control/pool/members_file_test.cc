@@ -1,0 +1,65 @@
+#include "control/pool/members_file.h"
+
+#include <gtest/gtest.h>
+
+#include "control/pool/policy.h"
+#include "core/base/temp_folder.h"
+
+namespace tenure::control {
+namespace {
+
+constexpr uint64_t kThen = 1'700'000'000'000;
+constexpr Head kHost{};
+
+// A daemon that starts once with each file.
+struct Machine {
+  MemberEdits start(bool is_member, uint64_t written, uint32_t holder = 0) const {
+    replace_file(disk / "cluster.toml", "");
+    const std::chrono::system_clock::time_point time(written * 1ms);
+    last_write_time(disk / "cluster.toml", std::chrono::file_clock::from_sys(time));
+    cluster::Config config{.dir = disk.path()};
+    config.hosts.push_back({.holder = holder, .share_cache = is_member});
+    MembersFile file(disk.path());
+    MemberEdits edits = file.follow(config);
+    EXPECT_TRUE(file.save());
+    return edits;
+  }
+
+  TempFolder disk;
+};
+
+TEST(MembersFile, TakesNeitherAFirstFileNorAnOlderOneForAnEdit) {
+  for (const bool first : {false, true}) {
+    const Machine machine;
+    EXPECT_EQ(machine.start(first, kThen), MemberEdits());
+    EXPECT_EQ(machine.start(!first, kThen - 2000), MemberEdits());
+    EXPECT_EQ(machine.start(!first, kThen + 2000), MemberEdits());
+    EXPECT_EQ(machine.start(first, kThen + 4000).at(kHost), MemberEdit(0, kThen + 4000, first));
+    EXPECT_EQ(machine.start(!first, kThen + 6000, 1), MemberEdits());
+  }
+}
+
+TEST(MembersFile, OrdersEditsWhoseFilesHaveOneTime) {
+  for (const uint64_t written : {uint64_t{1000}, kThen * 2}) {
+    const Machine machine;
+    Policy policy;
+    machine.start(true, written);
+    for (const bool is_member : {false, true, false}) {
+      policy.merge_members(machine.start(is_member, written));
+      EXPECT_EQ(policy.members.at(kHost).is_member(), is_member);
+    }
+  }
+}
+
+TEST(MembersFile, TheSamplesEndOutlastsALateEditAndAFoundingButNotItsHolder) {
+  const Machine machine;
+  replace_file(machine.disk / "members.json", read_file(TENURE_FORMATS "/members.json"));
+  const Policy ended{.founded = 1, .members = machine.start(false, kThen)};
+  Policy policy{.founded = 2, .members = {{kHost, {0, kThen - 1, true}}}};
+  policy.merge(parse_policy(format_policy(ended)));
+  EXPECT_TRUE(policy.members.at(kHost).shuts_out(0));
+  EXPECT_FALSE(policy.members.at(kHost).shuts_out(1));
+}
+
+}  // namespace
+}  // namespace tenure::control
