@@ -1,5 +1,7 @@
 """`tenure device drain`, `undrain` and `remove`."""
 
+import mmap
+
 import pytest
 from test_membership_checks import started
 
@@ -150,3 +152,20 @@ def test_the_only_device_and_an_unknown_one_are_refused(configure, index, words)
     done = cluster.tenure("device", "remove", index, check=False)
     assert (done.returncode, cluster.config) == (2, before)
     assert words in done.stderr
+
+
+def test_a_claim_that_the_hosts_counts_miss_keeps_its_device_in_the_pool(configure):
+    """A reading misses one that changes hands meanwhile. Here its holder's count stays at 0."""
+    cluster = configure(size="2GiB", devices=2, hosts=1).start()
+    cluster.tenure("device", "drain", 1)
+    claim = when_granted(cluster.connect(0).claim, 37)
+    claim.write(0, b"kept")
+    cluster.tenure("device", "undrain", 1)
+    with cluster.devices[0].memory.open("r+b") as file, mmap.mmap(file.fileno(), 1 << 16) as memory:
+        (owned,) = (at for at in range(40, len(memory), 4096) if memory[at : at + 8] == b"\x25" + bytes(7))
+        memory[owned] = 0
+        assert cluster.tenure("device", "drain", 0, "--wait", "1s", check=False).returncode == 1
+        assert cluster.tenure("device", "remove", 0, check=False).returncode == 1
+        memory[owned] = 37
+    assert claim.read(0, 4) == b"kept" and claim.release()
+    cluster.tenure("device", "remove", 0)

@@ -22,6 +22,7 @@ using control::Duty;
 constexpr Duration kUsualWait = 60s;
 constexpr Duration kLookAgain = 50ms;
 constexpr Duration kAskAgain = 2s;
+constexpr int kMostLooks = 10;
 constexpr Duration kStopPatience = 15s;
 // Longer than the supervisor, the agents and the managers take to notice a new cluster.toml.
 constexpr Duration kConfigDelay = 750ms;
@@ -63,7 +64,22 @@ class DeviceConsole {
   void overrule_removals() { view_->pool.overrule_removals(); }
   control::PoolStatus status() { return loop_.run(view_->pool.servers()); }
   void refuse_to_undo_removal() { view_->pool.refuse_to_undo_removal(status().policy, index_); }
-  control::Heads look() { return loop_.run(view_->pool.heads(index_)); }
+
+  // The heads' counts are read one after another, so all may miss a claim that changes hands meanwhile. Its
+  // words are never free.
+  control::Heads look() {
+    for (int looks = 0; looks < kMostLooks; ++looks) {
+      control::Heads heads = loop_.run(view_->pool.heads(index_));
+      if (!heads.ok() || heads.held() > 0 || !heads.header.is_draining()) return heads;
+      const control::Loaded<Word> table = loop_.run(view_->pool.table(index_));
+      if (!table.ok()) return {table.status};
+      const auto is_held = [&](Word word) {
+        return word.owner() != Owner() && !heads.is_stale(word.owner());
+      };
+      if (std::ranges::none_of(table.records, is_held)) return heads;
+    }
+    return {Status::kMismatch};
+  }
 
   // Sees to it that a request stands for each holder, though another drain may replace it with a shorter one.
   // A host that is only offered blocks so far hears it when it accepts them.
