@@ -7,6 +7,7 @@ import stat
 import pytest
 
 from faults import paused
+from fixtures import PATIENT
 from harness import BLOCK, is_running, pause, wait_until
 from keepers import restart_keeper
 from tenure.cache import Cache
@@ -254,3 +255,37 @@ def test_a_namespace_too_many_with_a_capacity_is_refused_and_stops_no_other(one_
     first.close()
     assert open_more(8188).set("key", b"value")
     open_cache(one_cluster)  # which ends the keeper afterwards
+
+
+def test_a_host_whose_socket_has_moved_has_only_its_new_keeper(configure, open_cache):
+    cluster = configure(hosts=1).start()
+    with Cache(cluster.dir, 0, timeout=PATIENT) as first:
+        assert first.set("key", b"old")
+        former = first.stats().keeper_pid
+    try:
+        cluster.agents[0].stop()
+        cluster.set_config("host", 0, socket=str(cluster.runtime / "moved.sock"))
+        cluster.agents[0].start()
+        wait_until((cluster.runtime / "moved.sock").exists)
+        assert open_cache(cluster).set("key", b"new")
+        wait_until(lambda: not is_running(former))
+    finally:
+        if is_running(former):
+            kill(former)
+
+
+def test_the_keeper_of_a_sockets_former_head_makes_way(configure):
+    cluster = configure(hosts=2).start()
+    place = cluster.runtime / "host-0.sock"
+    with Cache(socket=place, timeout=PATIENT) as first:
+        assert first.set("old", b"value")
+    for agent in cluster.agents:
+        agent.stop()
+    cluster.set_config("host", 0, socket=str(cluster.runtime / "elsewhere.sock"))
+    cluster.set_config("host", 1, socket=str(place))
+    place.unlink(missing_ok=True)
+    cluster.agents[1].start()
+    wait_until(place.exists)
+    with Cache(socket=place) as second:
+        wait_until(lambda: second.set("new", b"value") and second.get("new") == b"value")
+        assert not second.exists("old")

@@ -55,6 +55,13 @@ Fd listen_alone(const std::filesystem::path& socket) {
   return net::listen_unix(socket, kSocketMode);
 }
 
+// A keeper ends when it finds its files gone, and its values with it.
+void end_cache_at(const std::filesystem::path& socket, std::string_view why) {
+  std::error_code failed;
+  const bool had_index = remove(keeper_file(socket, "index"), failed);
+  if (had_index) spdlog::warn("ending the cache at {}, since {}", socket.string(), why);
+}
+
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -307,6 +314,8 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   } else if (letter.type == "join" && hides_refusals(fields.value("version", ""))) {
     refuse(peer.socket, "this library is older than 0.4.0; upgrade it", true);
   } else if (letter.type == "join" && fields.value("head", head_) != head_) {
+    if (fields.value("name", "") == kCacheKeeperName && uses_cache())
+      end_cache_at(socket_, "it is another head's, and in the way of this one's");
     refuse(peer.socket,
            fmt::format(
                "the agent at {} is now that of head {}; start this worker's own there, or restart the worker",
@@ -359,6 +368,7 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
   peer.use = member.use;
   const Agent::Admission admission = agent_.join(member);
   peer.joined = admission == Agent::Admission::kJoined;
+  if (peer.joined && member.name == kCacheKeeperName) end_former_cache();
   if (admission == Agent::Admission::kFull) {
     refuse(peer.socket,
            fmt::format("head {} already has {} workers, the most that a host can have; close one first",
@@ -367,6 +377,14 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
   } else if (admission == Agent::Admission::kUnsaved) {
     refuse(peer.socket, "the agent " + save_error_, false);
   }
+}
+
+// Two keepers of one host would take turns to answer the other hosts, and each would miss the other's
+// deletes.
+void Daemon::end_former_cache() {
+  const std::filesystem::path former = folder_.note_cache_socket(socket_);
+  if (!former.empty() && former != socket_ && !is_listened_at(former))
+    end_cache_at(former, "the host's socket has moved");
 }
 
 // This goes ahead of the worker's first grant.

@@ -72,6 +72,7 @@ class Daemon : private AgentEnvironment {
   void deliver(Peer& peer, Letter letter);
   void handle(Peer& peer, Letter& letter);
   void join(Peer& peer, const AgentMember& member);
+  void end_former_cache();
   void pass_testimonies(const Peer& peer);
   void dismiss(Use use);
   void drop_unused_lock(const Peer& peer);

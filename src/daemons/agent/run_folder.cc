@@ -221,6 +221,17 @@ std::filesystem::path RunFolder::testimony_path(Slot slot) const {
   return folder_ / fmt::format("testimony-{}", raw(slot));
 }
 
+std::filesystem::path RunFolder::note_cache_socket(const std::filesystem::path& socket) const {
+  const std::filesystem::path link = folder_ / "cache-socket";
+  std::error_code failed;
+  std::filesystem::path former = read_symlink(link, failed);
+  if (former != socket) {
+    remove(link, failed);
+    create_symlink(socket, link, failed);
+  }
+  return former;
+}
+
 Fd RunFolder::open_testimonies(Slot slot) {
   Fd file = open_file(testimony_path(slot), O_RDWR | O_CREAT);
   errno = posix_fallocate(file.get(), 0, sizeof(Testimonies));

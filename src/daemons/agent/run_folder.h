@@ -39,6 +39,9 @@ class RunFolder {
   // The file in which the host's workers mark the permits of dropped claims.
   const Fd& permits() const { return permits_; }
 
+  // Records beside which socket the cache's keeper serves, and returns the last such, if there was one.
+  std::filesystem::path note_cache_socket(const std::filesystem::path& socket) const;
+
   // The file stays when its worker ends, and the slot's next worker takes it over.
   Fd open_testimonies(Slot slot);
   // Null if the slot has had no worker that testifies.
