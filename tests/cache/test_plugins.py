@@ -557,6 +557,20 @@ def test_sglang_answers_for_a_stage_that_has_restarted_with_other_pools(make_sto
         assert first.batch_exists([key], about_stage(1)) == 1
 
 
+def test_sglang_is_not_told_of_the_stage_of_a_server_with_other_mamba_states(make_storage):
+    def stage(rank, state_type):
+        storage, states = make_storage(interface_v1=1, pp_rank=rank, pp_size=2), HostPool()
+        states.temporal_dtype = state_type
+        storage.register_mem_host_pool_v2(states, "mamba")
+        return storage
+
+    for key, second in [("a", stage(1, "float32")), ("b", stage(1, "bfloat16"))]:
+        assert second.batch_set_v2([transfer("mamba", key)]) == {"mamba": [True]}
+        assert all(second.batch_set_v1([key], range(4)))
+    first, last = stage(0, "float32"), [transfer("mamba", "?", policy="trailing_pages")]
+    assert [first.batch_exists_v2([key], last, about_stage(1)).kv_hit_pages for key in "ab"] == [1, 0]
+
+
 def test_sglang_still_prefetches_where_a_stage_has_another_hosts_private_cache(make_storage, monkeypatch):
     arguments = SimpleNamespace(get_server_args=lambda: SimpleNamespace(nnodes=2))
     monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", arguments)

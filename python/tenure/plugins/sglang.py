@@ -98,6 +98,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
         self._prefixes: dict[str, str] = {}  # by pool; how its keys begin
+        self._kinds: dict[str, str] = {}  # by pool; its name in the stages' notes
         self._pipeline = ""  # what all stages' formats have in common
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
@@ -233,13 +234,15 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         )
         self._prefixes[name] = self._layout_of(self._stage) + self._formats[name]
         self._pools[name] = pool
+        self._kinds[name] = name + str(getattr(pool, "temporal_dtype", ""))
         if name == _KV:
             partition = os.environ.get("SGLANG_PP_LAYER_PARTITION")
             self._pipeline = digest(sorted(types), describe(pool, "layout", "page_size"), partition)
 
     def _announce_stage(self) -> None:
         if self._stage:
-            self._stages.announce(self._layout_of(self._stage) + self._pipeline, self._prefixes)
+            note = {self._kinds[name]: prefix for name, prefix in self._prefixes.items()}
+            self._stages.announce(self._layout_of(self._stage) + self._pipeline, note)
 
     def _prefixes_for(self, extra_info: Any) -> dict[str, str]:
         """A pipeline's first stage also asks about the others."""
@@ -247,8 +250,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         if stage in (None, self._stage):
             return self._prefixes
         # Another host's private cache is out of sight, and likeliest to have what this one has.
-        unknown = {} if self._sees_all_stages else self._prefixes
-        return self._stages.look_up(self._layout_of(stage) + self._pipeline) or unknown
+        if not (note := self._stages.look_up(self._layout_of(stage) + self._pipeline)):
+            return {} if self._sees_all_stages else self._prefixes
+        return {name: note[kind] for name, kind in self._kinds.items() if kind in note}
 
     def _keys(self, name: str, keys: list[str]) -> list[str]:
         return [self._prefixes[name] + key for key in keys]
