@@ -72,3 +72,15 @@ def test_a_blank_device_beside_a_silent_one_clears_nothing(configure, open_cache
             cluster.devices[1].wipe_memory()
         wait_until(lambda: epochs_made() > before)
     wait_until(lambda: cache.get("key") == b"value")
+
+
+def test_a_namespace_that_is_first_used_in_a_rolling_restart_keeps_its_values(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    with dead(cluster.devices[1]):
+        cache = open_cache(cluster, shared=True, timeout=3)
+        assert not cache.exists("key")
+    cluster.wait_attached()
+    with dead(cluster.devices[0]):
+        wait_until(lambda: cache.set("key", b"value"))
+    wait_until(lambda: cache.delete("other") is False)  # for which every device must have one epoch
+    wait_until(lambda: cache.get("key") == b"value")

@@ -212,3 +212,15 @@ def test_running_programs_forget_a_device_whose_addition_is_undone(configure, op
     wait_until(lambda: all(holder.set_many(dict.fromkeys(KEYS, b"value"))))
     asker = open_cache(cluster, 1, WAITS_FOR_HOLDERS, shared=True)
     assert hits(asker) == len(KEYS)
+
+
+def test_a_host_that_has_not_heard_of_a_new_device_vouches_for_no_delete(configure, open_member):
+    """A keeper that is being restarted may have its values there."""
+    cluster = start_members(configure, hosts=2)
+    asker = open_member(cluster, 1)
+    wait_until(lambda: asker.delete("key") is False)
+    with paused(cluster.agents[1]):
+        cluster.tenure("device", "add", "--size", "1GiB", check=False)
+        cluster.device_daemon(1).start()
+        wait_until(lambda: asker.delete("key") is None)
+    wait_until(lambda: asker.delete("key") is False)

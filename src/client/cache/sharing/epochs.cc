@@ -67,19 +67,19 @@ bool Epochs::all_have(ClearEpoch epoch) const {
   return std::ranges::all_of(seen_, [epoch](const auto& seen) { return seen.second >= epoch; });
 }
 
-std::optional<ClearEpoch> Epochs::present(ClearEpoch known) {
-  const std::optional<ClearEpoch> epoch = agree(known);
+std::optional<ClearEpoch> Epochs::present(ClearEpoch known, bool is_for_a_set) {
+  const std::optional<ClearEpoch> epoch = agree(known, is_for_a_set);
   for (const auto& [device, seen] : seen_) lines_.compared(space_)[device] = epoch && all_have(*epoch);
   return epoch;
 }
 
-std::optional<ClearEpoch> Epochs::agree(ClearEpoch known) {
+std::optional<ClearEpoch> Epochs::agree(ClearEpoch known, bool is_for_a_set) {
   const auto knows_none = [this] { return highest() == ClearEpoch{}; };
   lines_.wait();
   if (!knows_none() && all_have(std::max(highest(), known))) return highest();
   ask(lines_.prompt());
   lines_.wait([this] { return seen_.empty(); });
-  if (knows_none() && !seen_.empty()) {
+  if (knows_none() && !seen_.empty() && (is_for_a_set || seen_.size() == lines_.in_pool().count())) {
     // On one device, so that hosts which begin together agree.
     offer(seen_.begin()->first, first_epoch(latest_, lines_.loop().random()));
     lines_.wait(knows_none);

@@ -25,15 +25,16 @@ class Epochs {
   ~Epochs() { lines_.forget(this); }
 
   // Waits, and tells the devices that are behind. Nothing if no device answers. It asks them all before it
-  // gives one below `known`.
-  std::optional<ClearEpoch> present(ClearEpoch known = {});
+  // gives one below `known`. While a device is silent, only a set begins a namespace: that device would not
+  // be told of an epoch that has no value, and could begin another, whose values the first would then clear.
+  std::optional<ClearEpoch> present(ClearEpoch known = {}, bool is_for_a_set = false);
   // The same, but it makes none where no device has one.
   void pass_on();
   // Begins a new one. Nothing unless every device has it.
   std::optional<ClearEpoch> raise();
 
  private:
-  std::optional<ClearEpoch> agree(ClearEpoch known);
+  std::optional<ClearEpoch> agree(ClearEpoch known, bool is_for_a_set);
   Address address_on(size_t device) const;
   void ask(DeviceSet devices, bool counts_devices = false);
   void offer(size_t device, ClearEpoch epoch);

@@ -159,7 +159,7 @@ size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Aim aim, const Step&
       }
       lines.loop().flush();
       if (meanwhile) meanwhile(batch);
-      if (epochs) confirmed = epochs->present(epoch);
+      if (epochs) confirmed = epochs->present(epoch, aim == Aim::kSet);
       if (!confirmed) return;
       if (confirmed != epoch) {
         last_epoch_ = *confirmed;
@@ -293,7 +293,9 @@ std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys k
 std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys) {
   std::vector<std::optional<bool>> outcomes(keys.size());
   in_batches(host, keys, Aim::kErase, [&](Batch& batch) {
-    const bool all_agree = (batch.lines.in_pool() & ~batch.lines.compared(id_)).none();
+    // A keeper that is being restarted is on the roll only of the devices that have its values.
+    const bool all_agree =
+        (batch.lines.in_pool() & ~batch.lines.compared(id_)).none() && !batch.lines.lacks_devices();
     std::vector<bool> existed(batch.count);
     // While a slow round goes from host to host, a drain may take the value the other way.
     for (int rounds = 0; rounds < kMostErasureRounds; ++rounds) {
