@@ -18,3 +18,5 @@ The name of a fifth is in no record that could be read.
 **The cost.** Half as many batches run at once. Daemons size their threads by their cores, so most tests now meet fewer of them. A seed fixes the holds' lengths and order, but not what a thread is doing then.
 
 **Two cores were too few for 64 devices under TSan.** Their manager took 53 s to catch up, and the test missed its 60. Tests with dozens of daemons now get as many cores as those that compile, with their limits unchanged. Whether 0.5.0 starts sooner on two cores was not measured.
+
+**Four cores were too few for a history under TSan.** Its workers waited for a core for over 60% of their lives, and stalls excused 10 to 33% of a run. The quiet tests now get eight, with their limits unchanged.

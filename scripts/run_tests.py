@@ -28,7 +28,7 @@ ROOT = Path(__file__).resolve().parents[1]
 LOGS = ROOT / "build" / "test-logs"
 FAILURES = ROOT / "build" / "failed-tests"  # whose logs outlast later runs
 BATCH = 12  # tests for each start of pytest
-BATCH_CORES, QUIET_CORES = 2, 4
+BATCH_CORES, QUIET_CORES = 2, 8
 ROUTINE = re.compile(r"^\[\d+/\d+\]|^ +Start +\d+:| Passed +[\d.]+ sec$")
 CAUSE = re.compile(
     r"^(FAILED|ERROR|E  |seed \d+:)|\((Failed|Timeout|SEGFAULT|Subprocess aborted)\)$|: Failure$|BROKEN"
