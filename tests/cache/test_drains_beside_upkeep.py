@@ -2,6 +2,9 @@
 
 import contextlib
 import fcntl
+import os
+import signal
+import struct
 import subprocess
 import time
 
@@ -9,7 +12,7 @@ import pytest
 
 from faults import paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
-from keepers import log_of, stop_keeper
+from keepers import keeper_paused, log_of, restart_keeper, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing
 from values import KIB, value_of
 from wiretap import OPS, Trap, Wiretap
@@ -126,28 +129,76 @@ def test_a_stall_just_after_a_hosts_drain_evicts_nothing(configure, open_cache):
 
 
 @pytest.mark.release_only
-def test_a_drain_waits_for_an_empty_heir_that_is_between_two_keepers(configure, open_cache):
+@pytest.mark.parametrize("killed", [False, True])
+def test_a_drain_waits_for_an_empty_heir_that_is_between_two_keepers(configure, open_cache, killed):
     cluster = start_members(configure, hosts=2)
-    assert open_cache(cluster, shared=True).set("key", VALUE)
-    stop_empty_keeper(open_cache(cluster, 1, shared=True))
+    leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    assert leaver.set("key", VALUE)
+    if killed:
+        assert heir.set("own", VALUE)
+        cluster.tenure("host", "drain", 1)  # by whose end its keeper has long made itself known
+        cluster.tenure("quota", 1, "none")
+        pid = heir.stats().keeper_pid
+        heir.close()
+        os.kill(pid, signal.SIGKILL)
+    else:
+        stop_empty_keeper(heir)
     wait_until(lambda: not cluster.host(1)["workers"])
     assert cluster.tenure("host", "drain", 0, "--wait", "9s", check=False).returncode == 1
     open_cache(cluster, 1, shared=True)
-    assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 1
+    assert cluster.json("host", "drain", 0)["cache"]["passed_on"] == 1 + killed
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="its hint outlives it, so it looks like a restarting heir", raises=pytest.fail.Exception
-)
-def test_a_drain_does_not_blame_a_host_that_has_been_removed(configure, open_cache):
+@pytest.mark.parametrize("removed", [False, True])
+def test_a_drain_does_not_blame_a_host_that_has_been_drained_or_removed(configure, open_cache, removed):
     cluster = start_members(configure, hosts=2)
     assert open_cache(cluster, shared=True).set("key", VALUE)
     gone = open_cache(cluster, 1, shared=True)
     assert gone.set("own", VALUE)
     cluster.tenure("host", "drain", 1)
     stop_keeper(gone)()
-    cluster.tenure("host", "remove", 1)
-    report = cluster.json("host", "drain", 0, "--wait", "3m")["cache"]
-    if report["dropped_out_of_reach"]:
-        pytest.fail(str(report))
+    wait_until(lambda: not cluster.host(1)["workers"])
+    if removed:
+        cluster.tenure("host", "remove", 1)
+    counts = cluster.json("host", "drain", 0, "--wait", "3m")["cache"]
+    assert (counts["dropped_without_room"], counts["dropped_out_of_reach"]) == (2, 0)
+
+
+def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
+    cluster = start_members(configure)
+    leaver, small, silent = (
+        open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=blocks * BLOCK)
+        for head, blocks in enumerate([8, 2, 8])
+    )
+    assert small.set("own", bytes(BLOCK)) and silent.set("other", VALUE)
+    assert all(leaver.set_many((key, bytes(BLOCK)) for key in "abc"))
+    with keeper_paused(silent):
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: leaver.stats().values == 2)
+        restart_keeper(cluster, leaver)
+    counts = cluster.json("host", "drain", 0)["cache"]
+    assert counts["passed_on"] == sum(counts.values()) == 3
+
+
+def test_a_drain_that_is_called_off_before_its_cache_has_counted_fails(configure, open_cache):
+    def asks_for_the_account(link, frame):
+        errand, terms = struct.unpack("<2Q", frame[-16:].rjust(16))
+        return frame[4] == OPS["letter"] and (errand, terms % 4) == (5, 3)
+
+    cluster = configure(hosts=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+        assert leaver.set("key", VALUE) and heir.set("own", VALUE)
+        tap.traps += [Trap(asks_for_the_account, 0, 0) for _ in range(10)]  # it may dial again
+        argv = [TENURE, "host", "drain", "0", "--wait", "10m", "--dir", cluster.dir]
+        drain = subprocess.Popen(argv, stderr=subprocess.PIPE, text=True, env=native_env())
+        with drain, contextlib.ExitStack() as stack:
+            stack.callback(drain.kill)
+            tap.traps[0].wait()
+            wait_until(lambda: cluster.host(0)["blocks"] == 0)
+            with keeper_paused(leaver):
+                assert not watch(lambda: drain.poll() is not None, 4)
+                cluster.tenure("quota", 0, "none")
+                assert "ended meanwhile" in drain.communicate(timeout=60)[1] and drain.returncode == 1

@@ -14,8 +14,12 @@ constexpr int kReportRepeats = 40;  // since a store is lost with its link
 
 }  // namespace
 
+DrainReporter::DrainReporter(Worker& worker, const Index& index) : worker_(worker), index_(index) {
+  if (!std::ranges::equal(bytes_of(report()), bytes_of(DrainReport()))) repeats_ = kReportRepeats;
+}
+
 void DrainReporter::change(absl::FunctionRef<void(DrainReport&)> edit) {
-  edit(report_);
+  edit(index_.header().drains);
   repeats_ = kReportRepeats;
   tend();
 }
@@ -23,14 +27,18 @@ void DrainReporter::change(absl::FunctionRef<void(DrainReport&)> edit) {
 void DrainReporter::tend() {
   if (repeats_ == 0) return;
   --repeats_;
-  library::GrantReader::report_drains(worker_, report_);
+  library::GrantReader::report_drains(worker_, report());
 }
 
 void Departure::begin() {
-  if (since_ || store_.block_count() == 0) return;
+  const bool resumes = reporter_.report().is_leaving();
+  if (since_ || (store_.block_count() == 0 && !resumes)) return;
   since_ = Instant::clock::now();
+  if (resumes) return;
   unshared_ = 0;
-  reporter_.change([](DrainReport& report) { ++report.host_drains; });
+  reporter_.change([](DrainReport& report) {
+    report = {.host_drains = report.host_drains + 1, .by_devices = report.by_devices};
+  });
 }
 
 void Departure::begin_if_drained() {
@@ -39,7 +47,10 @@ void Departure::begin_if_drained() {
 }
 
 bool Departure::recheck() {
-  if (since_ && library::GrantReader::survey(worker_, *since_).host_is_drained == false) end({}, unshared_);
+  if (!since_ && !reporter_.report().is_leaving()) return false;
+  // The last keeper may have begun it.
+  const auto is_drained = library::GrantReader::survey(worker_, since_.value_or(started_)).host_is_drained;
+  if (is_drained) *is_drained ? begin() : end(noted());
   return is_under_way();
 }
 
@@ -59,9 +70,10 @@ void Departure::step() {
   if (!since_) return;
   if (!bequest_ && store_.has_shared_values()) {
     if (store_.has_shared_writers()) return;
-    lender_.bequeath(bequest_ = std::make_shared<BequestNews>(store_.shared_spaces()));
+    lender_.bequeath(
+        bequest_ = std::make_shared<BequestNews>(store_.shared_spaces(), reporter_.drain_id(), noted()));
   }
-  Will::Tally tally;
+  Will::Tally tally = noted();
   if (bequest_) {
     lender_.start();
     erase_cleared();
@@ -83,22 +95,38 @@ void Departure::step() {
     if (tally.evicted > 0)
       spdlog::info("of those without room, {} were evicted by their heirs", tally.evicted);
   }
-  end(tally,
-      unshared_ + store_.count_values([](const IndexEntry& entry) { return !is_shared(entry.space); }));
+  unshared_ += store_.count_values([](const IndexEntry& entry) { return !is_shared(entry.space); });
+  end(tally);
   spdlog::info("giving back the last {} blocks", store_.block_count());
   store_.evict_blocks(store_.coldest_blocks(store_.block_count()));
 }
 
-void Departure::end(const Will::Tally& tally, uint64_t unshared) {
+void Departure::suspend() {
+  if (!bequest_) return;
+  const MutexLock lock(bequest_->mutex);
+  unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
+  note(bequest_->gone, false);
+}
+
+void Departure::end(const Will::Tally& tally) {
   since_.reset();
   lender_.bequeath(bequest_ = nullptr);
+  note(tally, true);
+}
+
+void Departure::note(const Will::Tally& tally, bool has_ended) {
   reporter_.change([&](DrainReport& report) {
-    report = {report.host_drains + 1,
+    report = {report.host_drains + (has_ended ? 1 : 0),
               tally.passed_on,
               {tally.without_room, tally.out_of_reach},
-              unshared,
+              unshared_,
               report.by_devices};
   });
+}
+
+Will::Tally Departure::noted() const {
+  const DrainReport& report = reporter_.report();
+  return {report.passed_on, report.shared.without_room, report.shared.out_of_reach};
 }
 
 }  // namespace tenure::cache

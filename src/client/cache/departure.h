@@ -9,8 +9,11 @@ namespace tenure::cache {
 
 class DrainReporter {
  public:
-  explicit DrainReporter(Worker& worker) : worker_(worker) {}
+  DrainReporter(Worker& worker, const Index& index);
 
+  const DrainReport& report() const { return index_.header().drains; }
+  // Of the host's latest drain. It is the same under the next keeper.
+  uint32_t drain_id() const { return static_cast<uint32_t>(index_.header().id) + report().host_drains; }
   // Call it before the blocks in question are released, since a command reads it once they are free.
   void change(absl::FunctionRef<void(DrainReport&)> edit);
   // To be called a few times a second.
@@ -18,7 +21,7 @@ class DrainReporter {
 
  private:
   Worker& worker_;
-  DrainReport report_;
+  const Index& index_;
   int repeats_ = 0;
 };
 
@@ -35,18 +38,23 @@ class Departure {
   bool recheck();
   // At the last, all blocks go back.
   void step();
+  // Notes the counts so far, for the next keeper. REQUIRES: the lender has stopped.
+  void suspend();
 
  private:
   void erase_cleared();
-  void end(const Will::Tally& tally, uint64_t unshared);
+  void note(const Will::Tally& tally, bool has_ended);
+  void end(const Will::Tally& tally);
+  Will::Tally noted() const;
 
   Worker& worker_;
   Store& store_;
   Lender& lender_;
   DrainReporter& reporter_;
+  const Instant started_ = Instant::clock::now();
   std::optional<Instant> since_;
-  std::shared_ptr<BequestNews> bequest_;  // once the last writers have finished
-  uint64_t unshared_ = 0;                 // values that have made way for it
+  std::shared_ptr<BequestNews> bequest_;             // once the last writers have finished
+  uint64_t unshared_ = reporter_.report().unshared;  // values that have made way for it
 };
 
 }  // namespace tenure::cache

@@ -10,6 +10,7 @@
 #include <stdexcept>
 
 #include "core/base/units.h"
+#include "core/protocol/drain_report.h"
 
 namespace tenure::cache {
 
@@ -187,6 +188,7 @@ struct IndexHeader {
   std::atomic<uint64_t> lacking_hints;  // a bit for each device that a set could not give one
   std::atomic<uint64_t> bequeaths;      // so a value that is erased here may be on its way to another host
   std::atomic<uint64_t> inherits;       // so one that is absent here may be on its way from another
+  DrainReport drains;                   // the keeper's, from which the next one counts on
   // Hints, by which the keeper finds the entries that users have made invalid.
   alignas(64) std::array<std::atomic<uint64_t>, kMaxEntries / kChunkEntries / 64> erased;
   std::array<GetCounts, 64> gets;  // by core, so that readers share no cache line

@@ -281,21 +281,24 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   member.set_drained(true);
   DrainProgress progress(common);
   const Instant began = Instant::clock::now();
-  poll_until(flags.wait.value_or(60s), 100ms, [&] {
+  const auto look = [&] {
     member.follow_folder();
     member.look();
-    progress.note(member.held());
     if (member.all_reached() && has_policy(member.status()) && !member.policy().drained()) {
       throw std::runtime_error(fmt::format("{} may claim again: its drain was ended meanwhile", host.name));
     }
     if (member.all_reached()) member.complete_drain();
+  };
+  poll_until(flags.wait.value_or(60s), 100ms, [&] {
+    look();
+    progress.note(member.held());
     return member.held() == 0 && member.all_reached();
   });
-  // The last block can be empty before the keeper has counted, as while an heir has values in hand.
+  // The last block can be empty before the keeper has counted, for which it asks its heirs.
   const Duration left = flags.wait.value_or(60s) - (Instant::clock::now() - began);
   poll_until(std::max(kCountsComeWithin, left), 100ms, [&] {
     if (member.held() > 0 || !told().is_leaving()) return true;
-    member.look();
+    look();
     return false;
   });
   const DrainCost cost = told().host_drains == earlier ? DrainCost() : cost_of_host_drain(told());

@@ -1,5 +1,6 @@
 #include "client/cache/sharing/bequest.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -7,6 +8,8 @@
 #include "client/cache/sharing/canvass.h"
 #include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/hint_moves.h"
+#include "control/pool/policy.h"
+#include "core/base/time_namespace.h"
 
 namespace tenure::cache {
 namespace {
@@ -38,6 +41,30 @@ Will::Condition examine(const Lines& lines, const Index& index, const Will::Valu
   return devices_away(lines).any() ? Will::Condition::kAway : Will::Condition::kOutOfReach;
 }
 
+// Without those that one device shows to be drained or not attached.
+std::vector<Head> those_that_may_claim(Lines& lines, std::vector<Head> heads) {
+  if (lines.prompt().none()) return heads;
+  const size_t device = *members(lines.prompt()).begin();
+  const Layout layout = lines.layout(device);
+  const absl::Cleanup forget = [&] { lines.forget(&heads); };
+  for (const Head head : std::vector(heads)) {
+    const Range record{layout.heads.at(raw(head)), sizeof(HeadRecord)};
+    lines.send(device, Op::kLoad, bytes_of(record), &heads, [&heads, head](const ReplyView& reply) {
+      for (const HeadRecord& host : read_all<HeadRecord>(reply.payload)) {
+        if (!host.tenancy.is_live()) std::erase(heads, head);
+      }
+    });
+    const Range policy{layout.policy.at(raw(head)), sizeof(PolicyRecord)};
+    lines.send(device, Op::kLoad, bytes_of(policy), &heads, [&heads, head](const ReplyView& reply) {
+      for (const PolicyRecord& host : read_all<PolicyRecord>(reply.payload)) {
+        if (control::HeadPolicy{.quota = host.quota}.drained()) std::erase(heads, head);
+      }
+    });
+  }
+  lines.wait();
+  return heads;
+}
+
 }  // namespace
 
 DeviceSet devices_away(const Lines& lines) { return lines.in_pool() & ~lines.prompt() & ~lines.refusing(); }
@@ -54,7 +81,7 @@ Bequest::Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> 
     : lines_(lines),
       index_(index),
       news_(std::move(news)),
-      began_(lines.loop().now()),
+      booted_at_(monotonic_lead()),
       drafted_(std::async([&lines, &index] {
         return std::make_unique<Will>(list_values(index, true),
                                       std::bind_front(examine, std::cref(lines), std::cref(index)));
@@ -63,11 +90,17 @@ Bequest::Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> 
     if (head != lines.head()) heirs_[head].ticket = new_ticket();
   }
   // One that has ended with no value is not on the roll, and may be about to restart.
-  for (const Head head : HintMoves::declarers(lines)) heirs_[head].listens = true;
+  for (const Head head : those_that_may_claim(lines, HintMoves::declarers(lines)))
+    heirs_[head].listens = true;
+}
+
+Bequest::~Bequest() {
+  lines_.forget(this);
+  note_gone();
 }
 
 uint64_t Bequest::new_ticket() {
-  return uint64_t{bequest_of(first_ticket_)} << 32 | static_cast<uint32_t>(lines_.loop().random()) | 1;
+  return uint64_t{news_->id} << 32 | static_cast<uint32_t>(lines_.loop().random()) | 1;
 }
 
 void Bequest::follow_clears() {
@@ -113,7 +146,11 @@ void Bequest::advance() {
   const Duration passed = now - std::exchange(stepped_at_, now);
   if (!next_round_ || lines_.prompt().none()) return;
   if (!will_ && drafted_.wait_for(0s) == std::future_status::timeout) return;
-  if (!will_) will_ = drafted_.get();
+  if (!will_) {
+    will_ = drafted_.get();
+    const MutexLock lock(news_->mutex);
+    will_->count_on_from(news_->gone);
+  }
   clock_ += std::min(passed, kLongestStep);
   const bool deals = clock_ >= *next_round_ && !awaits_keeper();
   for (auto next = heirs_.begin(); next != heirs_.end();) {
@@ -149,7 +186,7 @@ bool Bequest::offer(Head head, Candidate& heir) {
     spdlog::warn("head {}'s keeper does not answer. What no other host has room for waits for it", raw(head));
   const Instant now = Instant::clock::now();
   Bytes note =
-      copy_of(bytes_of(OfferTerms(now - began_, takes_account_ ? Resort::kAccount : will_->resort())));
+      copy_of(bytes_of(OfferTerms(now - booted_at_, takes_account_ ? Resort::kAccount : will_->resort())));
   for (const Will::Value& value : heir.batch) {
     const Duration idle = std::max<Duration>(now - value.used, 0s);
     append(note, bytes_of(Heirloom{value.hash, value.space, value.size, idle}));
@@ -168,7 +205,14 @@ bool Bequest::offer(Head head, Candidate& heir) {
   return true;
 }
 
+// The values that the last round gives up stay for now, so the next keeper would count them again.
+void Bequest::note_gone() {
+  const MutexLock lock(news_->mutex);
+  if (will_ && !takes_account_) news_->gone = will_->tally();
+}
+
 void Bequest::end_round() {
+  note_gone();
   const bool more_heirs = !std::ranges::all_of(heirs_ | std::views::values, &Candidate::has_answered);
   const Will::Verdict verdict = will_->end_round(clock_, more_heirs);
   next_round_ = clock_ + verdict.pause.value_or(0s);

@@ -12,13 +12,17 @@ namespace tenure::cache {
 
 // What a bequest tells the keeper's thread.
 struct BequestNews {
-  explicit BequestNews(std::vector<NamespaceId> shared) : spaces(std::move(shared)) {}
+  BequestNews(std::vector<NamespaceId> shared, uint32_t drain, const Will::Tally& earlier)
+      : spaces(std::move(shared)), id(drain), gone(earlier) {}
 
   const std::vector<NamespaceId> spaces;
+  const uint32_t id;
   Mutex mutex;
   // Nothing more is offered until the values of earlier epochs have been erased.
   std::map<NamespaceId, ClearEpoch> new_epochs ABSL_GUARDED_BY(mutex);
   std::vector<EntryRef> to_evict ABSL_GUARDED_BY(mutex);
+  // Of the values that have left or are to be evicted. It is complete once the bequest has been destroyed.
+  Will::Tally gone ABSL_GUARDED_BY(mutex);
   std::optional<Will::Tally> outcome ABSL_GUARDED_BY(mutex);
 };
 
@@ -32,7 +36,7 @@ class Bequest {
   // REQUIRES: no shared value is being written, or will be.
   Bequest(Lines& lines, const Index& index, std::shared_ptr<BequestNews> news);
   Bequest(const Bequest&) = delete;
-  ~Bequest() { lines_.forget(this); }
+  ~Bequest();
 
   const std::shared_ptr<BequestNews>& news() const { return news_; }
   // It may turn the loop.
@@ -63,14 +67,14 @@ class Bequest {
   bool awaits_keeper() const;
   // False if it has been tried often enough.
   bool offer(Head head, Candidate& heir);
+  void note_gone();
   void end_round();
   void take_account();
 
   Lines& lines_;
   const Index& index_;
   const std::shared_ptr<BequestNews> news_;
-  const Instant began_;
-  const uint64_t first_ticket_ = lines_.loop().random();
+  const Instant booted_at_;
   std::future<std::unique_ptr<Will>> drafted_;  // on another thread, since this one must go on answering
   std::unique_ptr<Will> will_;
   std::map<Head, Candidate> heirs_;
@@ -78,7 +82,7 @@ class Bequest {
   std::vector<Head> on_the_roll_;
   Instant look_again_at_{};     // at those two
   bool takes_account_ = false;  // the last round is over
-  Instant stepped_at_ = began_;
+  Instant stepped_at_ = lines_.loop().now();
   Duration clock_{};                         // it stands while no device answers, or this process is paused
   std::optional<Duration> next_round_ = 0s;  // by that clock, unless it has ended
 };

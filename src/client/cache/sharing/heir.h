@@ -35,7 +35,7 @@ class Heir {
   // What it has of one bequest.
   struct Estate {
     uint32_t bequest = 0;
-    Instant began = Instant::max();  // by this host's clock
+    Instant began = Instant::max();  // when the holder's clock did, by this host's
     uint64_t evictions_before = 0;
     std::vector<KeyHash> taken;
   };

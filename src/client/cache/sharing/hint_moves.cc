@@ -13,23 +13,13 @@ KeyHash declaration(size_t changes, Head keeper) {
   return {number, number << 29};
 }
 
-DeviceSet declare(Lines& lines) {
+}  // namespace
+
+DeviceSet HintMoves::declare_over(Lines& lines) {
   const KeyHash hash = declaration(changes_of(lines), lines.head());
   Hints hints(lines, {&hash, 1});
   lines.wait();
   return hints.publish({0});
-}
-
-}  // namespace
-
-DeviceSet HintMoves::declare_over(Lines& lines) {
-  return lines.devices() == 1 ? DeviceSet() : declare(lines);
-}
-
-void HintMoves::leave_trace(Lines& lines) {
-  if (lines.devices() != 1 || lines.prompt().none()) return;
-  lines.begin({lines.waits().patience, lines.waits().timeout, [] { return false; }});
-  declare(lines);
 }
 
 std::vector<Head> HintMoves::declarers(Lines& lines) {

@@ -10,8 +10,6 @@ class HintMoves {
  public:
   // For the keeper. Returns the device that may lack that hint.
   static DeviceSet declare_over(Lines& lines);
-  // For a keeper that stops. In a pool whose hints have never moved, it has declared nothing so far.
-  static void leave_trace(Lines& lines);
   // The other heads that have declared. That outlasts their keepers.
   static std::vector<Head> declarers(Lines& lines);
   // Finds out whether every other keeper has done so, for these lines' devices, unless that is known.

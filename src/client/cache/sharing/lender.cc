@@ -7,7 +7,6 @@
 #include "client/cache/sharing/answer_writer.h"
 #include "client/cache/sharing/ask_queues.h"
 #include "client/cache/sharing/heir.h"
-#include "client/cache/sharing/hint_moves.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
 namespace tenure::cache {
@@ -56,7 +55,6 @@ class Desk : private Lines::Reader {
         answer_asks();
       }
     }
-    HintMoves::leave_trace(lines_);
   }
 
  private:

@@ -56,7 +56,7 @@ class OfferTerms {
   OfferTerms(Duration elapsed, Resort resort)
       : bits_(static_cast<uint64_t>(elapsed.count()) << 2 | raw(resort)) {}
 
-  Duration elapsed() const { return Duration(bits_ >> 2); }  // since the bequest began
+  Duration elapsed() const { return Duration(bits_ >> 2); }  // since the holder's machine started
   Resort resort() const { return static_cast<Resort>(bits_ & 3); }
 
  private:

@@ -42,6 +42,7 @@ class Will {
 
   Will(std::span<const Value> values, Examine examine);
 
+  void count_on_from(const Tally& earlier) { tally_ = earlier; }
   // Empty if this round has no more for that heir. REQUIRES: it has no batch.
   std::vector<Value> deal(Head head);
   Resort resort() const {
