@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from keepers import keeper_paused
 from sharing import WAITS_FOR_HOLDERS, spawn_member, start_sharing
 from values import KIB, MIB, value_of
 from wiretap import OPS, Link, Wiretap
@@ -42,6 +43,24 @@ def test_a_deleted_value_does_not_come_back_from_the_heir_of_a_killed_keeper(mem
     store.let_go()
     wait_until(lambda: other.delete("absent") is False)
     assert not any(heir.exists_many(deleted))
+
+
+def test_a_deleted_value_does_not_come_back_from_a_fenced_heir(members):
+    cluster, tap, (leaver, heir, other) = members
+    cluster.tenure("quota", 2, 0)
+    keys = [str(number) for number in range(64)]
+    assert all(leaver.set_many(dict.fromkeys(keys, b"value"))) and heir.set("own", b"value")
+    get = tap.trap("worker", "letter", head=1, sent=1, least=80)
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    get.wait()
+    with keeper_paused(heir):
+        cluster.tenure("quota", 0, "none")
+        cluster.tenure("fence", 1)
+        wait_until(lambda: None not in other.delete_many(keys))
+        cluster.wait_attached()
+        get.let_go()
+    wait_until(lambda: heir.delete("absent") is False)
+    assert not any(heir.exists_many(keys))
 
 
 def test_an_heir_that_is_drained_too_loses_none_of_them(members):

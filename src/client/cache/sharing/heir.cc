@@ -154,6 +154,7 @@ class Heir::Intake {
     const std::optional<Location> location = room.reserved ? index_.locate(room.reserved) : std::nullopt;
     if (!room.reserved) causes_[place] = cause_of(room.denial, room_of(value.space, value.size));
     if (!location) return true;
+    if (was_fenced_before(*location)) return false;
     ValueMover<const std::byte>::Value moving{&*location, {&bytes, 1}};
     ValueMover<const std::byte>::move(heir_.worker_, {&moving, 1}, kTimeout, [&] {
       index_.touch_unfinished(room.reserved);
@@ -162,6 +163,14 @@ class Heir::Intake {
     if (moving.outcome != Moved::kWhole) return false;
     index_.note_digest(*location, digest);
     return index_.finish(room.reserved, last_use(place));
+  }
+
+  // Deletes do not ask a fenced host, so what it had fetched by then may have been deleted since.
+  bool was_fenced_before(const Location& room) const {
+    return std::ranges::any_of(room.runs, [this](const PermitRun& run) {
+      const Era era{run.permit.era};
+      return std::ranges::count(standing_.enrolled, era) + std::ranges::count(standing_.awaited, era) == 0;
+    });
   }
 
   Decline::Cause cause_of(Denial denial, uint64_t size) {
@@ -221,6 +230,7 @@ class Heir::Intake {
   const Index& index_ = heir_.index_;
   Lines& lines_;
   const Interrupted interrupted_ = lines_.waits().interrupted;
+  const Standing standing_ = lines_.standing();  // before any value was fetched
   const Offer& offer_;
   Estate& estate_ = heir_.estate_for(offer_);
   std::vector<Decline::Cause> causes_;  // by place, for those that it turns out to lack
