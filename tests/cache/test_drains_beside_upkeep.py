@@ -101,12 +101,15 @@ def test_a_drains_request_that_an_undrain_overtakes_asks_for_nothing(configure, 
         assert not watch(lambda: cache.stats().evictions, 2)
 
 
-def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configure, open_cache):
+@pytest.mark.parametrize("has_started", [True, False])
+def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configure, open_cache, has_started):
     cluster = start_members(configure, hosts=1, size="64MiB")
     cache = open_cache(cluster)
     assert cache.set("key", VALUE)
     cluster.agents[0].stop()
     cluster.tenure("device", "add", "--size", "64MiB", check=False)
+    if not has_started:
+        assert cluster.tenure("device", "drain", 0, "--wait", "5s", check=False).returncode == 1
     cluster.device_daemon(1).start()
     wait_until(lambda: cluster.status()["devices"][1]["state"] == "serving")
     assert cluster.tenure("device", "drain", 0, "--wait", "5s", check=False).returncode == 1

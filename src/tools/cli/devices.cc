@@ -165,7 +165,12 @@ int drain(const Common& common, const DeviceFlags& flags) {
   control::Heads heads = device.look();
   ServerName server = Roll::of(heads.header).server;
   device.stop_asking();  // a head has room for only a few requests
-  const DrainReports earlier = drain_reports(device.status());
+  const control::PoolStatus before = device.status();
+  const DrainReports earlier = drain_reports(before);
+  // Holders do not know of an added device until it has answered, and would evict for lack of room.
+  const auto is_unknown = [&before](const control::Unreached& other) {
+    return raw(other.device) >= std::max(before.policy.pool.split.value(), 1U);
+  };
   // New memory that still waits for the policy does not drain yet, but grants nothing.
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
   DrainProgress progress(common);
@@ -179,14 +184,16 @@ int drain(const Common& common, const DeviceFlags& flags) {
     if (heads.is_removed()) return true;
     if (heads.ok()) progress.note(heads.held());
     if (grants() && !device.status().policy.drains(device.index())) return true;
-    device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
-    if (!heads.ok() || heads.held() > 0) return false;
+    if (std::ranges::none_of(outcome.unreached, is_unknown) || !heads.ok()) {
+      device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
+      if (!heads.ok() || heads.held() > 0) return false;
+    }
     if (outcome.complete()) return !grants();
     // An order that had to wait for a device would override an undrain all that time.
     const control::PoolStatus pool = device.status();
     if (!pool.policy.drains(device.index()) || !pool.unreached.empty()) return false;
     outcome = device.set_duty(Duty::kDraining);
-    return outcome.unreached.empty() && !grants();
+    return outcome.unreached.empty() && heads.held() == 0 && !grants();
   });
   if (!heads.ok())
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
