@@ -145,15 +145,19 @@ def test_values_that_overflow_their_bucket_are_found(tapped, open_member, monkey
 
 
 def test_only_a_holder_clears_its_hints_so_a_late_miss_hides_no_new_value(configure, open_member):
+    def changes_by(head):
+        log = cluster.log("--head", head)
+        return sum((line["op"], line.get("area")) == ("cas", "cache-hints") for line in log)
+
     cluster = start_members(configure, hosts=2)
     holder, asker = (open_member(cluster, head) for head in range(2))
+    wait_until(lambda: changes_by(1))  # its keeper says that its hints are in place
     set_all(holder)
     os.kill(holder.stats().keeper_pid, signal.SIGKILL)
     wait_until(lambda: holder.set("next", b"") and asker.exists("next"))
     assert hits(asker) == 0
     wait_until(lambda: asker.where_many(KEYS) == [None] * len(KEYS))
-    changes = [line for line in cluster.log() if (line["op"], line.get("area")) == ("cas", "cache-hints")]
-    assert {line["head"] for line in changes} == {0}
+    assert changes_by(0) > 1 and changes_by(1) == 1
 
 
 def test_values_that_were_asked_for_while_their_holder_was_no_member_are_found(configure, open_member):
