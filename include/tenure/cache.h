@@ -83,7 +83,7 @@ class Cache {
   ~Cache();  // the values stay
 
   // True once every process of the host can get it. Either way, none can get the earlier value any more.
-  // That takes an index which this process can open, as erase() does.
+  // That takes an index which this process can open, as erase() does. Other hosts' shared copies stay.
   bool set(std::string_view key, std::span<const std::byte> value);
   std::optional<std::vector<std::byte>> get(std::string_view key);
   // The value's size. Too small a buffer is std::invalid_argument.

@@ -37,7 +37,7 @@ class Error : public std::runtime_error {
   std::string detail_;
 };
 
-// The claim was not granted, and nothing changed.
+// The claim was not granted, and nothing changed, except that what `evict` gave up stays given up.
 class Refused : public Error {
  public:
   explicit Refused(const Error& error) : Error(error) {}

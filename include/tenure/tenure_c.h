@@ -125,7 +125,7 @@ tenure_status tenure_reserve_take(tenure_reserve* reserve, uint64_t blocks, int6
                                   tenure_claim** claim);
 tenure_status tenure_reserve_take_evicting(tenure_reserve* reserve, uint64_t blocks, tenure_evict evict,
                                            void* context, int64_t timeout, tenure_claim** claim);
-/* Frees the reserve. The blocks in hand are released in the background, and claims that were taken stay. */
+/* Frees the reserve. Blocks that no other reserve keeps are released in the background. Claims stay. */
 void tenure_reserve_free(tenure_reserve* reserve);
 
 /* Waits for an offer under `tag`, and takes at most `most_blocks` (UINT64_MAX: all). The rest of an extent

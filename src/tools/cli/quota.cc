@@ -96,7 +96,7 @@ const Command kQuota(
                          "A host's name or head. Without one, all hosts and their fair shares are shown")
               ->type_name("HOST");
       add_text(app, "size", options.size,
-               "Such as 512GiB, or none. A lower quota refuses new claims and takes nothing away")
+               "Such as 512GiB, or none. A lower quota refuses new claims and takes nothing by force")
           ->type_name("SIZE");
       add_text(app, "--default", options.default_size, "Set the quota of every host that has none of its own")
           ->type_name("SIZE")
