@@ -4,6 +4,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from faults import dead, paused
 from harness import pause, wait_until
 from sharing import spawn_member, start_members
@@ -84,3 +86,12 @@ def test_a_namespace_that_is_first_used_in_a_rolling_restart_keeps_its_values(co
         wait_until(lambda: cache.set("key", b"value"))
     wait_until(lambda: cache.delete("other") is False)  # for which every device must have one epoch
     wait_until(lambda: cache.get("key") == b"value")
+
+
+@pytest.mark.xfail(reason="their names give the same place among the epochs", raises=AssertionError)
+def test_a_clear_spares_every_other_namespace(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    cleared, other = (open_cache(cluster, shared=True, namespace=name) for name in ("n624", "n961"))
+    wait_until(lambda: other.set("key", b"value"))
+    wait_until(cleared.clear)
+    assert other.get("key") == b"value"

@@ -270,6 +270,17 @@ def test_a_loss_of_memory_is_an_event(pool):
     assert 0 <= pool.status()["devices"][0]["memory_lost_s_ago"] < 120
 
 
+@pytest.mark.xfail(reason="a device with no log cannot tell that it has had memory", raises=AssertionError)
+def test_a_loss_of_memory_is_an_event_though_the_log_was_lost_too(pool):
+    pool.connect().claim(blocks=3)
+    pool.devices[0].kill()
+    pool.devices[0].wipe_memory()
+    pool.devices[0].wipe_disk()
+    pool.devices[0].start()
+    pool.wait_attached()
+    assert "memory-lost" in pool.tenure("events").stdout
+
+
 def test_after_the_log_has_wrapped_the_commands_say_what_is_missing(configure):
     pool = configure()
     pool.set_config("device", 0, log_size="4MiB")
