@@ -10,11 +10,8 @@ Runs used the release build, several at a time on three crowded cores. A row tha
 | `values-outlive-the-keeper`: a look has 3 s, not 0.3, and the scenario waits up to 120 s for looks | A keeper that is slow to serve after a restart | With 0.3 s back, 1 of 10 runs never judged the rule. None lost a value | Running only the keeper's restart and pause, with seeds 81 and 82. The failed run, of 81, was stalled 47% of the time. It was not traced |
 | `last-blocks-granted`: a kept place is rounded up to 32 blocks, and a retried claim earns one | A false refusal of up to a group more | The old model was not the product's. Since `1b827f52` the log must show a place on that device, but not which | Reading |
 | `Stage.outlast`: four faults last up to four times as long | A late fence beside stalls. The run used to fail as never judged | Shorter faults alone would judge less. Since `5c072ffb` a daemon's wait in the kernel is no stall, and a run that is stalled for over half its time fails | Reading |
-| `Activity.NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft` looks 10 s later | Evictions with no name are counted late | The product now waits for the name | Reading |
-| `0846ed12`: `few_claims…` takes stalls off each wait | Slow moves on crowded cores, or while a daemon waits for its own disk | Otherwise it is stricter: a refusal needs a measured stall of 0.25 s, and `Unrefused` has its caps again | Reading |
+| `0846ed12`: `few_claims…` takes stalls off each wait | Slow moves on crowded cores, or while a daemon waits for its own disk | Otherwise it is stricter: a refusal needs a measured stall of 0.25 s, and `Unrefused` has its caps again | Running: with nothing taken off, 39, 39 and 38 claims were slow, and the bound is 50. A dozen stalls would fail it |
 | `205e385a`: batches have their own cores, and ten test functions run in a quiet phase | Faults that need a crowded machine. Seeded stalls replace that, but CI does not run them | No limit changed | Reading |
-| `c472daf6`: a get's trips are counted only after its keeper's start, and only loads of hints in the log | Further trips in a new keeper's first get | A new keeper now writes a hint, which the old count races | Reading |
-| `40b697fd`: both holders listen in `test_workers_that_ignore_defragmentation_lose_nothing` | On processes, a loss to a holder that does not listen | The old test expected the bug. `HopelessRun` has such a holder, but counts only the listener's blocks | Reading |
 
 ## Put back
 
@@ -58,12 +55,10 @@ Another model that wrote none of them reviewed `61962592`, `a09908d9`, and `a753
 
 | Check | What it could hide | Why | Judged by |
 |---|---|---|---|
-| `2c0f8f0d`: a server that was forced out has 60 s to stop serving, not 5 | Slow news of a move, while block numbers have two holders | Agents carry it at intervals of 5 s or more. That explains a longer wait, but not one so long | Running: it fails before. The old test passes after |
 | `4af7551a`: in two tests of a starved sweep the fixture does the lanes' part, in no time | Real lanes that miss the 10 s when starved. Their own test has no load, and 30 s | The simulated pool has no threads. The starved soaks were not rerun | Reading |
-| `fe6654c8`: the page's counts have 30 s to show, and a device is removed only once the manager has seen its rejection | A rejection just before a removal, or a restart just after | Counts are polled | Running: the three old tests pass after. The two of counts fail before |
-| `40586546`: the ledger adds heirs' evictions, which it reads in the keeper's log | Both sides come from one tally, so only the number of values gone bounds it. Too low a count passes, as it did | The old equality demanded the false count | Running: it passes before. `test_a_value_that_its_heir_evicts_for_a_hotter_one_counts_as_dropped` fails before |
-| `bd156d9d`: the audit lets a worker fence another slot of its host | Such a fence while the agent runs | The fix needs it. `grace_test.cc` checks that the device then refuses | Reading |
-| `4965ce10`: a deleted value's bytes may stay for 1 s, and not 0 | A load by address in that second | The keeper wipes them, not the delete, so the old test's demand is not met | Running: it fails before |
+| `fe6654c8`: the page's counts have 30 s to show, and a device is removed only once the manager has seen its rejection | A rejection just before a removal, or a restart just after | A running user hands its counts over at intervals: with no wait, 5 of 5 stalled runs missed one. A removed device is no longer polled. [Closed users have no wait again](#put-back-later) | Running: the three old tests pass after. The two of counts fail before |
+| `bd156d9d`: the audit lets a worker fence another slot of its host | Such a fence while the agent runs | The fix needs it, and the log has no contents, so it cannot show whether the agent had stopped. `grace_test.cc` checks that the device then refuses | Reading |
+| `4965ce10`: a deleted value's bytes may stay for 1 s, and not 0 | A load by address in that second | The keeper wipes them, not the delete, so the old test's demand is not met. It is [an expected failure again](#put-back-later) | Running: it fails before |
 | `f1274b48`: an empty heir sets and deletes a value before its keeper stops | A keeper that stops before it has begun to listen | The old setup raced that start | Running: both tests fail before |
 | `a753a8d9`: tests with dozens of daemons get more cores | A slow start of 64 devices on two cores | No limit changed | Reading |
 
@@ -93,3 +88,18 @@ Another model that wrote none of them reviewed `61962592`, `a09908d9`, and `a753
 | `0403dd2d`, `53b22394`, `5c072ffb`, `bcb4cf06`, `437594a1` | Stricter | Reading |
 
 **Not yet reviewed.** Histories take the devices that a status leaves out from `left_out`, so its totals are no longer judged while a device waits for the managers. Long seed 64 had broken two rules on such a status, which now omits that device by design.
+
+## Put back later
+
+The model that wrote these ran each new Python test five times under seeded stalls. No other has reviewed them yet.
+
+| Check | Now |
+|---|---|
+| `2c0f8f0d`: a server that was forced out had 60 s to stop | Since `c1d9ea50` the old case has 5 s again. The new one, in which no agent has the new address, has 12: two of an agent's rounds of 5 s, and its ticks |
+| `40586546`: both sides of the ledger's equality came from one tally | With one host leaving, the count must equal the number of its values that the ledger finds gone. With two it must not exceed that. It was lower in 3 of 8 seeds, which we put down to one drain pushing out what the other had passed on, but did not trace |
+| `fe6654c8`: counts had 30 s to show | The first scrape must have those of users that have closed, with a private and a shared namespace apart |
+| `4965ce10`: a deleted value's bytes had 1 s | `test_a_deleted_value_cannot_be_loaded_by_its_address_at_all` pauses the keeper, and is expected to fail |
+| `Activity.NamesTheKeepersEvictions…` looked 10 s later | Named evictions must show at once. Only those with no name wait |
+| `c472daf6`: a new keeper's first get was not counted | It has the same bound, on the asker's own links |
+| `40b697fd`: both holders listened | Another test has one that does not, beside a claim that waits, and neither may lose a block |
+| `22ca9cdf`: promise 2's test retried the last blocks | With no manager it makes one last try, with no wait. With one it still has promise 9's 10 s, because of [an open bug](bugs/shares-outlast-their-rivals.md) that has its own expected failure. The first try sufficed there in 24 of 24 runs |

@@ -8,3 +8,5 @@
 - **A tester of the fix** restarted the keeper just after a delete, and the bytes stayed. A keeper now leaves the next a list. It is only advice: a piece that is not free is passed over.
 - **Cost.** One store for the deleted bytes, unless a set or the block's release comes first. The keeper looks up each erased value's key once more.
 - **Tests.** `residue_test.cc`, and `test_a_deleted_value_cannot_be_loaded_by_its_address_for_long`.
+
+While the keeper is paused the bytes stay, since no delete may wait for it. `test_a_deleted_value_cannot_be_loaded_by_its_address_at_all` is the expected failure.

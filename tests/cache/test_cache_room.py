@@ -19,6 +19,17 @@ def test_a_deleted_value_cannot_be_loaded_by_its_address_for_long(one_cluster, o
     assert cache.get("kept") == b"value"
 
 
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="the keeper wipes, and no delete waits for it", raises=pytest.fail.Exception)
+def test_a_deleted_value_cannot_be_loaded_by_its_address_at_all(one_cluster, open_cache):
+    cache, worker = open_cache(one_cluster), one_cluster.connect(0)
+    assert cache.set("deleted", b"a secret") and cache.set("kept", b"value")
+    with keeper_paused(cache):
+        assert cache.delete("deleted")
+        if b"a secret" in worker.load(first_block(one_cluster) * BLOCK, BLOCK):
+            pytest.fail("it is still there")
+
+
 def test_the_next_keeper_wipes_what_the_last_had_no_time_for(one_cluster, open_cache):
     cache, worker = open_cache(one_cluster), one_cluster.connect(0)
     assert cache.set("deleted", b"a secret" * 200_000) and cache.set("kept", b"value")

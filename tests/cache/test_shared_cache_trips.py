@@ -63,6 +63,25 @@ def test_a_miss_of_256_keys_is_one_round_trip_to_each_device(tapped, open_cache)
     assert {device for device, _, _ in sent} == {0, 1, 2} and len(sent) <= 3 + 2  # hints, and epochs
 
 
+def test_the_first_miss_of_a_new_keepers_user_takes_no_more_trips(tapped, open_cache, monkeypatch):
+    cluster, frames, forward = tapped[0], [], wiretap.Link._forward
+    asker = open_cache(cluster, 1, shared=True, timeout=600)
+
+    def note(link, frame):
+        frames.append((link, frame))
+        forward(link, frame)
+
+    monkeypatch.setattr(wiretap.Link, "_forward", note)
+    assert asker.get_many_into(KEYS, [bytearray(1) for _ in KEYS]) == [None] * len(KEYS)
+    # The keeper is starting on links of its own, and loads no list of hints.
+    own = {
+        link
+        for link, frame in frames
+        if (link.purpose, frame[4]) == (wiretap.LETTERS, LOAD) and len(frame) > 512
+    }
+    assert len(own) == 3 and sum(link in own for link, _ in frames) <= 3 + 2
+
+
 def test_a_remote_hit_adds_one_letter_each_way(tapped, open_cache):
     cluster, _, sent = tapped
     holder, asker = open_cache(cluster, shared=True, timeout=600), open_asker(cluster, open_cache)

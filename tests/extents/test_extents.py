@@ -372,6 +372,15 @@ def test_workers_that_comply_make_room_for_an_extent(configure):
     assert len(claimer.claim(512, contiguous=True).blocks) == 512
 
 
+def test_a_worker_that_does_not_listen_loses_nothing_to_defragmentation(configure):
+    cluster, claims = aged_pool(configure)
+    held = [cluster.host(head)["blocks"] for head in (0, 1)]
+    _listening = next(iter(claims)).release_requests()
+    with pytest.raises((tenure.Refused, tenure.Unavailable)):
+        cluster.connect(0).claim(512, contiguous=True, wait=True, timeout=3)
+    assert [cluster.host(head)["blocks"] for head in (0, 1)] == held
+
+
 def test_workers_that_ignore_defragmentation_lose_nothing(configure):
     cluster, claims = aged_pool(configure)
     owned = cluster.status()["owned"]

@@ -6,6 +6,7 @@ import time
 import pytest
 
 import tenure
+from faults import claim_until_refused
 from harness import BLOCK, wait_until
 
 POOL = 2048
@@ -29,25 +30,29 @@ def test_1_only_the_owner_reaches_a_block_and_every_other_try_is_logged(cluster)
     assert rejected == [(1, 1, "store"), (1, 1, "load"), (0, 1, "store")]
 
 
-def test_2_under_pressure_claims_are_refused_and_never_granted_twice(cluster):
+def grab(worker):
+    return [claim for size in (7, 1) for claim in claim_until_refused(worker, size)[0]]
+
+
+def scramble(cluster):
+    """Returns one of the workers, and the claims of all."""
     workers = [cluster.connect(index % 2) for index in range(6)]
-
-    def grab(worker):
-        claims = []
-        for size in (7, 1):
-            try:
-                while True:
-                    claims.append(worker.claim(size))
-            except tenure.Refused:
-                pass
-        return claims
-
     with concurrent.futures.ThreadPoolExecutor(12) as pool:
-        claims = [claim for grabbed in pool.map(grab, workers * 2) for claim in grabbed]
+        return workers[0], [claim for grabbed in pool.map(grab, workers * 2) for claim in grabbed]
+
+
+def test_2_with_no_shares_one_last_try_gets_all_that_a_scramble_has_left(daemons):
+    daemons.managers[0].kill()
+    worker, claims = scramble(daemons)
+    assert sorted(block for claim in claims + grab(worker) for block in claim.blocks) == list(range(POOL))
+
+
+def test_2_under_pressure_claims_are_refused_and_never_granted_twice(cluster):
+    worker, claims = scramble(cluster)
 
     def has_all():
         """The last blocks may be refused for a moment after the rivals have stopped."""
-        claims.extend(grab(workers[0]))
+        claims.extend(grab(worker))
         return sum(len(claim.blocks) for claim in claims) >= POOL
 
     wait_until(has_all, timeout=10)  # promise 9

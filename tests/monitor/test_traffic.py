@@ -22,6 +22,18 @@ def expect(where, value, name, **labels):
     wait_until(lambda: count(where, name, **labels) == value, what=f"{name} {labels} is {value}")
 
 
+@pytest.mark.quiet
+@pytest.mark.release_only
+def test_the_first_scrape_has_the_lookups_of_users_that_have_closed(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    agent = wait_ready(address(cluster, "host"))
+    for shared in False, True:
+        with open_cache(cluster, namespace="chat", shared=shared) as brief:
+            brief.get("absent")
+    lines = get(agent, "/metrics")[1].splitlines()
+    assert [float(line.split()[-1]) for line in lines if "chat" in line and 'result="miss"' in line] == [1, 1]
+
+
 def test_bytes_are_counted_by_host_and_device_and_outlive_their_worker(configure):
     cluster = configure(devices=2).start()
     manager = wait_ready(address(cluster, "manager"))

@@ -53,7 +53,7 @@ TEST(Activity, NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft) {
   Activity activity({});
   totals_after(activity, 1, {R"({"counts": {"cache:full:7:": 1}})", R"({"counts": {"cache:miss:7:a": 0}})"});
   const std::string keeper = R"({"counts": {"cache:full:7:": 3, "cache:lost:8:": 1}})";
-  totals_after(activity, 1, {keeper});
+  EXPECT_EQ(totals_after(activity, 1, {keeper})["cache"]["a"]["full"], 3);
   const Json totals = totals_after(activity, 1, {keeper}, 10s);
   EXPECT_EQ(totals["cache"]["a"]["full"], 3);
   EXPECT_EQ(totals["cache"]["(other)"]["lost"], 1);
