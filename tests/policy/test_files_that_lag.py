@@ -19,6 +19,16 @@ def test_a_removed_device_that_a_manager_still_lists_stalls_no_host_and_no_quota
     wait_until(lambda: rack.status("m0")["hosts"][0]["state"] == "live")
 
 
+@pytest.mark.release_only
+def test_the_folder_that_a_rotation_makes_for_a_devices_new_machine_is_whole(start_rack):
+    rack = start_rack()
+    file = rack.admin / "cluster.toml"
+    file.write_text(file.read_text().replace('address = "127.0.0.1', 'address = "localhost'))
+    rack.tenure("keys", "rotate", check=False)
+    assert (rack.admin / "machines/localhost/keys").exists()
+    assert (rack.admin / "machines/localhost/cluster.toml").read_text() == file.read_text()
+
+
 def test_replacements_get_the_edits_that_the_pool_has_followed(start_rack):
     rack = start_rack(managers=3)
     file, copy = rack.admin / "cluster.toml", rack.folder_for("d0") / "cluster.toml"
