@@ -250,6 +250,14 @@ def test_a_removed_devices_log_is_read_or_named(configure):
     assert "device 1: not read" in cluster.tenure("audit").stderr
 
 
+@pytest.mark.release_only
+def test_a_time_is_not_whole_without_a_device_that_was_removed_in_it(start_rack):
+    rack = start_rack(devices=2)
+    rack.tenure("device", "remove", 1)
+    assert rack.tenure("events", "--since", "1h", check=False).returncode == 1
+    rack.tenure("events", "--since", f"@{int(time.time()) + 60}")
+
+
 def test_a_follower_waits_for_a_devices_first_start(configure):
     cluster = configure()
     with following(cluster.dir) as report:

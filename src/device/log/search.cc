@@ -49,25 +49,30 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place, bool is_remo
   const DeviceInfo& device = traffic.device();
   Source& source = sources_.emplace_back(
       Source{index, device.first_block, Layout(device.blocks), {}, hosts_, traffic.wall_lead()});
+  source.since = query_.since;
+  if (query_.is_age) {
+    const DeviceTime there = traffic.now();  // first, so that a delay errs towards showing more
+    source.since = std::max(query_.since + (there - std::chrono::system_clock::now()), DeviceTime());
+  }
 
   std::list<Stream> streams;
   const auto open = [&](Ring ring) -> Stream& {
-    return streams.emplace_back(source, place, ring, query_.since);
+    return streams.emplace_back(source, place, ring, source.since);
   };
   const DeviceTime complete_from = traffic.retained_from();
   if (query_.ring == Ring::kTraffic) {
     // The rare records are kept for longer, so they are shown from further back.
     for (const Ring ring : {Ring::kRejections, Ring::kEvents}) {
-      if (query_.since < complete_from) open(ring).until = complete_from;
+      if (source.since < complete_from) open(ring).until = complete_from;
     }
     open(Ring::kTraffic);
   } else {
     // After a flood of its own kind, a small ring may not reach as far back as the traffic does.
-    const bool enough = Reader(place, query_.ring).retained_from() <= std::max(complete_from, query_.since);
+    const bool enough = Reader(place, query_.ring).retained_from() <= std::max(complete_from, source.since);
     open(enough ? query_.ring : Ring::kTraffic);
   }
   const Reader& main = streams.back().reader;
-  if (main.has_wrapped() && query_.since < main.retained_from()) coverage.kept_from = main.retained_from();
+  if (main.has_wrapped() && source.since < main.retained_from()) coverage.kept_from = main.retained_from();
 
   std::map<Head, uint32_t> floors;
   // This is read last, so that it knows every worker that the streams can mention.
@@ -124,13 +129,13 @@ bool Search::advance(Stream& stream) const {
     if (!following) return false;
     batch = *following;
     // Every ring has each break, so one that only fills in before the traffic keeps quiet about them.
-    const bool too_early = batch.gap_at != DeviceTime() && batch.gap_at < query_.since;
+    const bool too_early = batch.gap_at != DeviceTime() && batch.gap_at < stream.source.since;
     if (stream.until != DeviceTime::max() || too_early) batch.gap = Break::kNone;
   }
 }
 
 bool Search::wants(const Record& record, const Source& source) const {
-  if (record.stamp < query_.since || is_note(record)) return false;
+  if (record.stamp < source.since || is_note(record)) return false;
   if (query_.ring == Ring::kRejections && !is_rejection(record)) return false;
   if (query_.ring == Ring::kEvents && !is_event(record)) return false;
   if (query_.head && receiver_of(record) != query_.head) {

@@ -16,6 +16,7 @@ struct Query {
   std::optional<Head> head;
   std::optional<PoolBlock> block;
   DeviceTime since{};
+  bool is_age = false;  // `since` was counted back on this machine's clock, and a device's may differ
 };
 
 // The host that a record is about: the subject of an attach or a fence, or else a caller that is no manager.
@@ -34,6 +35,7 @@ struct Source {
   std::vector<std::string> hosts;      // their names, by head; empty where there is none
   Duration wall_lead{};                // what was added to the stamps of the device's clock
   std::map<Head, Record> revocations;  // the last sign that each head passed to another machine
+  DeviceTime since{};                  // the query's, by its clock
 
   // Null if it has none, or if the head has since gone to another machine.
   const std::string* host_of(const Record& record) const;

@@ -113,5 +113,22 @@ TEST(Search, AFloodOfRejectionsIsFoundInTheTraffic) {
   EXPECT_EQ(find({.ring = Ring::kRejections}, {&folder}).size(), records.size());
 }
 
+TEST(SearchByAge, CountsBackOnTheDevicesClock) {
+  const testing::Folder folder;
+  testing::Traffic traffic;
+  const auto records = traffic.take(100);
+  open_writer(folder.path(), testing::kDevice, testing::kSmallLog)->append(records, traffic.now() + 1h);
+  const auto served = std::make_shared<testing::Served>();
+  served->file = read_file(folder.path() / "access.log");
+  for (const Duration age : {1min, 30min}) {
+    served->now = traffic.now() + age;
+    Search search({.since = std::chrono::system_clock::now() - 10min, .is_age = true});
+    search.add({}, {"there", served});
+    size_t found = 0;
+    while (const auto hit = search.next()) found += hit->record != nullptr ? 1 : 0;
+    EXPECT_EQ(found, age < 10min ? records.size() : 0);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::log

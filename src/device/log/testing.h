@@ -8,6 +8,7 @@
 #include "core/base/temp_folder.h"
 #include "core/protocol/layout.h"
 #include "device/log/file.h"
+#include "device/log/place.h"
 #include "device/log/reader.h"
 
 namespace tenure::log::testing {
@@ -114,5 +115,17 @@ inline Contents read_log(const Folder& folder, Ring ring = Ring::kTraffic, Devic
   Reader reader(folder.path(), ring, since);
   return read_on(reader);
 }
+
+// A log on another machine, which is out of reach while `file` is empty.
+struct Served : RemoteFile {
+  void read(uint64_t offset, std::span<std::byte> bytes) override {
+    if (file.empty()) throw std::runtime_error("gone");
+    std::ranges::copy(bytes_of_all(file).subspan(offset, bytes.size()), bytes.begin());
+  }
+  uint64_t size() override { return file.size(); }
+  DeviceTime device_now() override { return now; }
+  std::string file;
+  DeviceTime now{};
+};
 
 }  // namespace tenure::log::testing

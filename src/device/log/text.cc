@@ -124,12 +124,17 @@ std::string_view name_of(Role role) {
   return kNames[raw(role) < kNames.size() ? raw(role) : 0];
 }
 
+std::optional<std::chrono::duration<double>> parse_age(std::string_view text) {
+  const std::string typed = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
+  return parse_duration(std::string(absl::StripSuffix(absl::StripPrefix(typed, "-"), "ago")));
+}
+
 DeviceTime parse_time(std::string_view text, DeviceTime now) {
   constexpr size_t kLongest = 64;
   constexpr Duration kMostClockError = 15min;  // a time may be copied from another machine's output
   const std::string typed = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
   if (typed.size() <= kLongest) {
-    const auto age = parse_duration(std::string(absl::StripSuffix(absl::StripPrefix(typed, "-"), "ago")));
+    const auto age = parse_age(typed);
     const auto time = age ? absl::FromChrono(now) - absl::Seconds(age->count())
                           : parse_moment(typed, absl::FromChrono(now));
     if (time && *time > absl::FromChrono(now + kMostClockError)) {

@@ -21,5 +21,6 @@ std::string quoted(std::string_view text);
 // "90s", "10m", "1h30m" or "2 days ago", back from `now`; a date, a time of day or both, as ISO 8601 has
 // them; or "@" and Unix seconds. A time without a zone is local. Throws std::invalid_argument.
 DeviceTime parse_time(std::string_view text, DeviceTime now);
+std::optional<std::chrono::duration<double>> parse_age(std::string_view text);  // nothing if it is none
 
 }  // namespace tenure::log

@@ -130,18 +130,9 @@ TEST_F(AuditOfALog, FollowingSeesMoreThanTheRingHolds) {
 }
 
 TEST_F(AuditOfALog, AFollowerReportsWhatItReadBeforeTheLogWentOutOfReach) {
-  struct Served : log::RemoteFile {
-    void read(uint64_t offset, std::span<std::byte> bytes) override {
-      if (file.empty()) throw std::runtime_error("gone");
-      std::ranges::copy(bytes_of_all(file).subspan(offset, bytes.size()), bytes.begin());
-    }
-    uint64_t size() override { return file.size(); }
-    DeviceTime device_now() override { return {}; }
-    std::string file;
-  };
   write(100);
   sink_.reset();
-  const auto served = std::make_shared<Served>();
+  const auto served = std::make_shared<log::testing::Served>();
   served->file = read_file(folder_.path() / "access.log");
   const Report report = follow_log({"there", served}, {}, [&](const Report& so_far) {
     if (so_far.findings.records == 100) served->file.clear();

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "core/base/text.h"
+#include "core/config/config_file.h"
 #include "tools/cli/log_place.h"
 #include "tools/cli/log_search.h"
 #include "tools/cli/options.h"
@@ -15,11 +16,11 @@ struct LogOptions {
   std::optional<std::string> host;
   std::optional<unsigned> block;
   std::optional<unsigned> device;
-  DeviceTime since{};
+  log::Query query;
 };
 
 void add_filters(CLI::App& app, LogOptions& options) {
-  add_since(app, options.since);
+  add_since(app, options.query);
   app.add_option("--head", options.host, "Only this host, by head or by name")->type_name("HOST");
   add_device(app, options.device);
 }
@@ -32,7 +33,9 @@ Head head_of(const cluster::Config& config, const std::string& host) {
 
 int print(const Common& common, const LogOptions& options, log::Ring ring, bool (*keep)(const log::Record&)) {
   const cluster::Config config = cluster::load_config(common.dir);
-  log::Query query{.ring = ring, .block = options.block, .since = options.since};
+  log::Query query = options.query;
+  query.ring = ring;
+  query.block = options.block;
   if (options.host) query.head = head_of(config, *options.host);
   std::optional<unsigned> only = options.device;
   if (options.block) {
@@ -48,7 +51,11 @@ int print(const Common& common, const LogOptions& options, log::Ring ring, bool 
   if (only) return code;
   const std::vector<DeviceIndex> unlisted = policy_if_known(config).unlisted(config.devices.size());
   for (const DeviceIndex device : unlisted) note(device, kUnlisted);
-  return unlisted.empty() ? code : 1;
+  // Nothing records when a device was removed, but the file that says so was written afterwards.
+  const bool lacks_a_removed_one =
+      devices.size() < config.devices.size() && query.since != DeviceTime() &&
+      query.since < std::chrono::file_clock::to_sys(last_write_time(config.dir / cluster::kConfigFile));
+  return unlisted.empty() && !lacks_a_removed_one ? code : 1;
 }
 
 // A slot is fenced whenever its worker leaves, which is news only if it still held blocks.

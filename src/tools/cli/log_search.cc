@@ -64,10 +64,11 @@ std::map<Head, uint32_t> key_generations(const cluster::Config& config) {
 
 }  // namespace
 
-void add_since(CLI::App& app, DeviceTime& since) {
-  const auto read = [&since](const std::string& typed) {
+void add_since(CLI::App& app, log::Query& query) {
+  const auto read = [&query](const std::string& typed) {
     try {
-      since = log::parse_time(typed, std::chrono::system_clock::now());
+      query.since = log::parse_time(typed, std::chrono::system_clock::now());
+      query.is_age = log::parse_age(typed).has_value();
     } catch (const std::invalid_argument& error) {
       throw CLI::ValidationError("--since", error.what());
     }

@@ -7,7 +7,7 @@
 
 namespace tenure::cli {
 
-void add_since(CLI::App& app, DeviceTime& since);
+void add_since(CLI::App& app, log::Query& query);
 void add_device(CLI::App& app, std::optional<unsigned>& device);
 
 // That one, or all. It tells stderr of any that it leaves out: those that were removed, and have no log here.

@@ -18,7 +18,7 @@ namespace {
 struct WhoOptions {
   std::optional<unsigned> block;
   std::optional<unsigned> last = 20;
-  DeviceTime since{};
+  log::Query query;
 };
 
 // One owner's time with the block.
@@ -62,7 +62,8 @@ BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const
   BlockHistory history;
   std::deque<Spell>& spells = history.spells;
   const auto goes_on = [&spells] { return !spells.empty() && spells.back().end.empty(); };
-  const log::Query query{.block = options.block, .since = options.since};
+  log::Query query = options.query;
+  query.block = options.block;
   history.searched = search_logs(config, {&device, 1}, query, [&](const log::Search::Hit& hit) {
     const log::Record* change = hit.record;
     const auto begin = [&](Owner owner, std::optional<DeviceTime> from) {
@@ -217,7 +218,7 @@ const Command kWho("who", "Say who holds a block, and who held it when", who,
                    [](CLI::App& app, WhoOptions& options) {
                      add_count(app, "block", options.block, "The block's number in the pool")->required();
                      add_count(app, "--last", options.last, "How many owners to list (default: 20)");
-                     add_since(app, options.since);
+                     add_since(app, options.query);
                    });
 
 }  // namespace
