@@ -573,6 +573,38 @@ TEST_F(AgentTest, RivalsSettleHoweverTheyOverlap) {
   }
 }
 
+// The host has the last incarnation that can begin before a sweep, and a second machine has just fenced it.
+class WrappedHead : public AgentTest {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(rig.claim(rig.worker(0), 0), Status::kOk);
+    while (incarnation() + 1 < 1U << kIncarnationBits) {
+      ASSERT_EQ(rig.try_attach(0), Status::kOk);
+      if (incarnation() % 1024 == 0) rig.drain();
+    }
+    while (incarnation() < 1U << kIncarnationBits) pool.pass(control::TestPool::kRoundTrip);
+    later.emplace(pool);
+    pool.pass(1s);
+    ASSERT_FALSE(rig.record(0).tenancy.is_live());
+  }
+
+  std::optional<Host> later;
+};
+
+TEST_F(WrappedHead, GoesToTheMachineThatBootedLater) {
+  ASSERT_EQ(rig.release(rig.manager, 0), Status::kOk);
+  pool.pass(20s);
+  EXPECT_EQ(later->agent->standings(), std::vector{Status::kOk});
+  EXPECT_EQ(host.agent->standings(), std::vector{Status::kHeadTaken});
+}
+
+TEST_F(WrappedHead, ComesBackIfTheLaterMachineLeaves) {
+  later.reset();
+  ASSERT_EQ(rig.release(rig.manager, 0), Status::kOk);
+  pool.pass(10s);
+  EXPECT_TRUE(beats_on(rig));
+}
+
 TEST_F(AgentTest, RemembersARivalOnADeviceThatFallsSilentButNotForEver) {
   host.join(1);
   const Host rival(pool);

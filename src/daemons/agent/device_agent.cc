@@ -13,6 +13,7 @@ constexpr Duration kLongestRetry = 100ms;
 // A rival that was seen to beat counts for this long on a device that does not answer. Otherwise each break
 // of that link would let this agent attach elsewhere, only to give way again.
 constexpr Duration kRivalMemory = 30s;
+constexpr Duration kSuccessorComesWithin = 5s;  // of its fence: the sweep that it awaits is over by then
 constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
 // The two words are not read together, but only this agent's own Attach can have written its nonce.
@@ -25,6 +26,13 @@ bool is_ours(const HeadRecord& record, const Attachment& attachment) {
 // machine uses the head, and this agent must not keep fencing it.
 bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
   return record.nonce == attachment.nonce || record.tenancy.number() > attachment.incarnation;
+}
+
+// A machine that booted later has fenced this agent in place of an Attach, which waits for a sweep.
+bool has_successor(const HeadRecord& record, const Attachment& attachment, DeviceTime now) {
+  return record.nonce == attachment.nonce && !record.tenancy.is_live() &&
+         static_cast<FenceCause>(record.cause) == FenceCause::kReattached &&
+         now < record.fenced_at + kSuccessorComesWithin;
 }
 
 using Answer = std::pair<Reply, Channel*>;
@@ -264,6 +272,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   }
   // A rival on any device keeps this agent off them all, or the head would be split between two machines.
   if (!context_.rivals.empty()) co_return Look{Status::kFenced};
+  if (has_successor(look.record, attachment, reply.now)) co_return Look{Status::kUnswept};
 
   leave_last_site();
   const std::optional<Attach> request = prepare(look, reply.now.time_since_epoch().count());
