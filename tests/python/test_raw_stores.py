@@ -192,3 +192,9 @@ def test_a_release_that_times_out_still_ends_its_permits(configure, way):
             else:
                 claim.release_blocks(claim.blocks[:1], timeout=0.05)
         assert (is_dead(first, sibling), is_dead(second, sibling)) == (True, way != "release_blocks")
+
+
+def test_a_load_past_the_pools_end_is_a_bad_argument(configure):
+    worker = configure(hosts=1).start().connect(0)
+    with pytest.raises(ValueError, match="within one device"):
+        worker.load(worker.pool_blocks * BLOCK, 1, timeout=30)

@@ -36,6 +36,23 @@ TEST_F(Outage, ClaimsThatTimedOutDoNotPileUpAndAPatientOneIsStillGranted) {
   EXPECT_EQ(pool.rigs[0].header().free, kBlocks - 1);
 }
 
+TEST_F(Outage, ALoadWaitsToHearOfADeviceThatWasAdded) {
+  const Grant grant = grant_on_new_devices(pool, 2, kBlocks);
+  core.update({.devices = {grant.devices[0]}});
+  device::Rig& added = pool.rigs[1];
+  ASSERT_EQ(added.claim(added.connect(grant.devices[1].credential.value_or(Credential()).identity), 0),
+            Status::kOk);
+  std::array<std::byte, 8> bytes{};
+  std::vector<bool> loaded;
+  for (const uint64_t address : {kBlocks * kBlockBytes, 2 * kBlocks * kBlockBytes - 4})
+    core.access_raw(address, Target(bytes), 10s,
+                    [&](const Result<>& result) { loaded.push_back(result.ok()); });
+  pool.pass(500ms);
+  core.update(grant);
+  pool.pass(1s);
+  EXPECT_EQ(loaded, (std::vector{true, false}));
+}
+
 TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
   join(2);
   pool.down[0] = true;

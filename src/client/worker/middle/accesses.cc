@@ -12,6 +12,7 @@ namespace tenure::worker {
 namespace {
 
 constexpr Duration kGrantsLag = 80ms;  // between two workers of a host that both run
+constexpr Duration kRejoining = 1s;    // with an agent that has restarted meanwhile
 
 void check_bounds(const Holding& holding, uint64_t offset, const Buffer& buffer) {
   const uint64_t size = holding.entries.size() * kBlockBytes;
@@ -183,6 +184,12 @@ std::optional<size_t> Accesses::device_at(uint64_t pool_address, uint64_t length
   return std::nullopt;
 }
 
+size_t Accesses::checked_device_at(uint64_t pool_address, uint64_t length) const {
+  if (const std::optional<size_t> device = device_at(pool_address, length)) return *device;
+  throw std::invalid_argument(
+      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+}
+
 Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) const {
   const uint64_t length = buffer.size();
   if (length > kMaxAccessBytes) {
@@ -190,18 +197,19 @@ Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeo
         fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
   }
   if (closed_) return fail(done, worker_closed());
-  const std::optional<size_t> place = device_at(pool_address, length);
-  if (!place) {
-    throw std::invalid_argument(
-        fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
-  }
-  const size_t device = *place;
-  const Ticket& ticket = router_.grant().devices[device];
-  if (awaits_tenancy(device)) {
-    return defer(for_tenancy(device), timeout, std::move(done), [=, this](Duration left, Done<> later) {
+  const auto after = [&](Wait wait) {
+    return defer(std::move(wait), timeout, std::move(done), [=, this](Duration left, Done<> later) {
       return access_raw(pool_address, buffer, left, std::move(later));
     });
+  };
+  // Another worker may have heard first of a device that was added.
+  if (!buffer.writes() && !device_at(pool_address, 0) && pool_address / kBlockBytes < kMaxPoolBlocks) {
+    return after({[=, this] { return !closed_ && !device_at(pool_address, length); }, kRejoining,
+                  [] { return unavailable("this worker knows of no device with that address"); }});
   }
+  const size_t device = checked_device_at(pool_address, length);
+  const Ticket& ticket = router_.grant().devices[device];
+  if (awaits_tenancy(device)) return after(for_tenancy(device));
   if (!router_.tenancy(device)) return fail(done, no_tenancy(ticket));
   const Address address{pool_address - ticket.first_block * kBlockBytes};
   RawRuns runs{{0, {address, length}}};

@@ -27,6 +27,8 @@ class Accesses {
                      Done<std::vector<Result<>>> done) const;
   // A load may read any block of the host, but a store reaches only this worker's claims.
   Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) const;
+  // Throws unless those bytes lie within one device that the worker knows of.
+  size_t checked_device_at(uint64_t pool_address, uint64_t length) const;
   // A `patient` call times out only once a device has moved none of this worker's data for `timeout`.
   // If runs on several devices fail, the answer is that of the device which the list names first.
   Cancel access_permitted(std::span<const PermitRun> runs, const Buffer& buffer, Duration timeout,
