@@ -11,7 +11,7 @@ import pytest
 import tenure
 from evicting import Evicting
 from faults import small_disk
-from harness import BLOCK, run, wait_until
+from harness import BLOCK, run, wait_until, watch
 from monitoring import address, get_json, wait_ready
 
 pytestmark = pytest.mark.release_only
@@ -262,6 +262,40 @@ def test_devices_divide_the_limit_of_a_cgroup_that_they_share(configure, cgroup,
     worker = cluster.start().connect(0)
     wait_until(lambda: all(each // 2 < device["capacity"] < each for device in cluster.status()["devices"]))
     assert each < len(claim_all(worker, most=2 * each)) < 2 * each
+
+
+def pool_in_a_cgroup(configure, cgroup):
+    cluster = with_budget(configure, 512, 512)
+    cluster.set_config("device", 0, threads=2)
+    set_limit(cgroup(cluster) / "memory.max", 256)
+    return cluster
+
+
+def test_devices_of_two_pools_divide_their_cgroup_and_keep_what_they_have_granted(configure, cgroup):
+    first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))
+    worker = first.start().connect(0)
+    claim = worker.claim(160, timeout=30)
+    assert device_of(second.start())["capacity"] < 256 - 160
+    first.devices[0].kill()
+    assert not watch(lambda: device_of(second)["capacity"] >= 256 - 160, 1)
+    first.devices[0].start()
+    claim.release(timeout=30)
+    wait_until(lambda: all(80 < device_of(cluster)["capacity"] < 128 for cluster in (first, second)))
+
+
+def test_a_stopped_pool_keeps_no_more_than_its_part_of_a_cgroup(configure, cgroup):
+    first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))
+    first.start().devices[0].kill()
+    second.start()
+    wait_until(lambda: 80 < device_of(second)["capacity"] < 128)
+
+
+@pytest.mark.xfail(reason="neither can read what the other has promised", raises=AssertionError)
+def test_devices_that_cannot_see_each_other_divide_their_cgroup(configure, cgroup):
+    first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))
+    first.set_config("device", 0, memory=str(first.runtime / "hidden" / "memory"))
+    claim = first.start().connect(0).claim(160, timeout=30)
+    assert device_of(second.start())["capacity"] < 256 - len(claim.blocks)
 
 
 def test_under_a_hard_limit_below_what_is_granted_a_write_fails_and_health_says_so(configure, cgroup):

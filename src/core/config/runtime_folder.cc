@@ -127,6 +127,22 @@ Path default_runtime_folder(const Path& dir) {
   return runtime;
 }
 
+std::vector<Path> own_memories_on_machine() {
+  std::vector<Path> files;
+  std::error_code gone;
+  for (fs::directory_iterator folder(kTmpfs, gone), end; folder != end; folder.increment(gone)) {
+    struct stat status {};
+    if (!folder->path().filename().string().starts_with(kPrefix) ||
+        lstat(folder->path().c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+        status.st_uid != geteuid() || (status.st_mode & S_IWOTH) != 0)
+      continue;
+    for (fs::directory_iterator file(*folder, gone); file != end; file.increment(gone)) {
+      if (file->path().extension() == ".memory" && file->is_regular_file(gone)) files.push_back(*file);
+    }
+  }
+  return files;
+}
+
 void tie_runtime_folder(const Path& dir, const Path& runtime) {
   write_note(runtime / kHomeNote, dir);
   write_note(dir / kRuntimeNote, runtime);

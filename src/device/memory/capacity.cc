@@ -50,6 +50,7 @@ void CapacityKeeper::tend(DeviceTime now) {
   census_.set_promised(overcommit ? 0 : std::max(census_.promised(), census_.capacity()));
   put(memory_.superblock().promised, census_.promised() + 1);
   if (now >= next_count_) count_unbacked(now);
+  put(memory_.superblock().held, census_.capacity() - census_.free() + unbacked_);
 
   enforced_ = std::clamp((census_.capacity() + unbacked_) * kBlockBytes, budget, enforced_);
   data_.set_budget(enforced_);

@@ -138,6 +138,13 @@ Cgroups kept_cgroups(const std::filesystem::path& memory) {
   return found ? found->cgroups : Cgroups{};
 }
 
+Appetite kept_appetite(const std::filesystem::path& memory) {
+  const std::optional<Superblock> found = kept_superblock(memory);
+  if (!found || found->wanted == 0) return {};
+  const Fd file(open(memory.c_str(), O_RDONLY | O_CLOEXEC));
+  return {found->wanted, found->held, flock(file.get(), LOCK_SH | LOCK_NB) != 0};
+}
+
 DeviceId kept_id(const std::filesystem::path& memory) {
   const std::optional<Superblock> found = kept_superblock(memory);
   return found ? found->info.id : DeviceId{};

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "core/base/cgroup.h"
+#include "core/config/runtime_folder.h"
 #include "device/server/configure.h"
 
 namespace tenure::server {
@@ -33,12 +34,12 @@ uint64_t part_of(uint64_t total, std::vector<device::Sharer> others, uint64_t ha
 }
 
 // Before the neighbours' are read, so that of two devices that start together, one sees the other.
-std::vector<LimitedGroup> publish_groups(Pool& pool) {
+std::vector<LimitedGroup> publish(Pool& pool, uint64_t wanted) {
   std::vector<LimitedGroup> groups;
   if (counts_against_limits(pool.memory_file())) groups = limited_groups(MemoryLimit::kAny);
   device::Cgroups ids{};
   for (size_t level = 0; level < std::min(groups.size(), ids.size()); ++level) ids[level] = groups[level].id;
-  pool.keep_cgroups(ids);
+  pool.show_neighbours(ids, wanted);
   return groups;
 }
 
@@ -71,7 +72,36 @@ uint64_t BudgetWatch::budget(const Pool& pool) const {
   return std::min(own, part_of(total, std::move(others), pool.backing().budget));
 }
 
+uint64_t BudgetWatch::wanted_by(unsigned index) const {
+  return device::most_file_bytes(config_.devices[index].blocks, memory_budget_for(config_, index));
+}
+
+std::vector<BudgetWatch::Neighbour> BudgetWatch::neighbours() const {
+  std::vector<Neighbour> found;
+  for (const unsigned index : neighbours_of(config_, index_)) {
+    const std::filesystem::path& memory = config_.devices[index].memory;
+    found.push_back({memory, wanted_by(index), device::kept_promise(memory)});
+  }
+  const std::filesystem::path& own = config_.devices[index_].memory;
+  const std::vector<std::filesystem::path> all = cluster::own_memories_on_machine();
+  // Other pools make no room for a device that they cannot see, so it would be left with none.
+  if (std::ranges::count(all, own) == 0) return found;
+  for (const std::filesystem::path& memory : all) {
+    if (memory.parent_path() == own.parent_path() ||
+        std::ranges::count(found, memory, &Neighbour::memory) > 0)
+      continue;
+    const device::Appetite appetite = device::kept_appetite(memory);
+    if (appetite.wanted == 0) continue;
+    Backing promise = device::kept_promise(memory);
+    // It cannot give way now, but will look before it grants any more.
+    if (!appetite.is_served) promise.budget = std::min(promise.budget, appetite.held * kBlockBytes);
+    found.push_back({memory, appetite.wanted, promise});
+  }
+  return found;
+}
+
 BudgetWatch::Room BudgetWatch::find_room(const Pool& pool, std::span<const LimitedGroup> groups) const {
+  const std::vector<Neighbour> all = neighbours();
   const struct stat own = status_of(pool.memory_file());
   Room room;
   // `left` is what remains of one limit, given what the files under it have. `kept` remains too, but not for
@@ -80,14 +110,11 @@ BudgetWatch::Room BudgetWatch::find_room(const Pool& pool, std::span<const Limit
     uint64_t shared = bytes_in(own);
     uint64_t owed = device::yet_to_take(pool.backing());
     std::vector<device::Sharer> others;
-    for (const unsigned index : neighbours_of(config_, index_)) {
-      const cluster::DeviceConfig& other = config_.devices[index];
-      if (!is_under_it(other.memory)) continue;
-      const Backing promise = device::kept_promise(other.memory);
-      shared += bytes_in(status_of(other.memory));
+    for (const auto& [memory, wants, promise] : all) {
+      if (!is_under_it(memory)) continue;
+      shared += bytes_in(status_of(memory));
       owed += device::yet_to_take(promise);
-      others.push_back({device::most_file_bytes(other.blocks, memory_budget_for(config_, index)),
-                        metadata_in(other.memory, promise) + device::least_room_for(promise.budget)});
+      others.push_back({wants, metadata_in(memory, promise) + device::least_room_for(promise.budget)});
     }
     const uint64_t remains = left(shared);
     room.spare = std::min(room.spare, beyond(remains + kept, owed) / (others.size() + 1));
@@ -113,8 +140,9 @@ void BudgetWatch::measure_metadata(const Pool& pool) {
 }
 
 void BudgetWatch::tend(Pool& pool) {
-  const std::vector<LimitedGroup> groups = publish_groups(pool);
-  if (overcommits(config_, index_)) {
+  const bool overcommit = overcommits(config_, index_);
+  const std::vector<LimitedGroup> groups = publish(pool, overcommit ? 0 : wanted_by(index_));
+  if (overcommit) {
     pool.set_spare_memory(UINT64_MAX);
     return pool.set_memory_budget(memory_budget_for(config_, index_), true);
   }

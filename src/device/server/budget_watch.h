@@ -20,6 +20,13 @@ class BudgetWatch {
 
  private:
   uint64_t budget(const Pool& pool) const;
+  uint64_t wanted_by(unsigned index) const;
+  struct Neighbour {
+    std::filesystem::path memory;
+    uint64_t wants = 0;
+    Backing promise{};
+  };
+  std::vector<Neighbour> neighbours() const;  // of any pool
   struct Room {
     uint64_t for_file = UINT64_MAX;  // with what the file has already
     uint64_t spare = UINT64_MAX;     // its part of what would be left if every device's capacity were written
