@@ -19,5 +19,7 @@ Those could say that the host lived, but not which workers did.
 **What that widens.** While its agent is stopped, a worker may fence another slot of its host, and the audit allows that. The host was the trust boundary already.
 
 **What no design can do.** If no process of the host runs, none can see a death: the last worker's blocks take 5 s, and those of one whose siblings are all paused wait for them or for the agent.
+Take two runs with the agent stopped and the siblings paused. In one the worker is killed. In the other it is paused, and a proxy closes its links. Every party outside the host sees the same bytes in both, so it does the same in both,
+and in the second the claims must stay. `test_stopped_agent.py` has both runs, the first as an expected failure.
 
 **A wrong guess.** I took sweeping to be open to anyone live, as a comment said. The first run fenced the slot and freed nothing, since workers may not load the stale lists. They may now ask for a step, which frees all that it takes.

@@ -8,6 +8,7 @@ import pytest
 
 from faults import paused
 from harness import wait_until, watch
+from wiretap import Wiretap
 
 pytestmark = pytest.mark.release_only
 
@@ -20,6 +21,36 @@ def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(
     dying.kill()
     wait_until(lambda: cluster.status()["owned"] == len(claims[1].blocks), timeout=1)
     assert "rejected: 0" in cluster.tenure("audit").stdout
+
+
+@pytest.mark.xfail(reason="no device can tell it from the next test's worker", raises=AssertionError)
+def test_a_worker_that_dies_while_nothing_else_of_its_host_runs_is_swept_within_a_second(configure):
+    cluster = configure(transport="tcp").start()
+    dying, staying = cluster.spawn_worker(0), cluster.spawn_worker(0)
+    claims = dying.claim(5), staying.claim(1)
+    kept = len(claims[1].blocks)
+    with paused(staying):
+        cluster.agents[0].stop()
+        dying.kill()
+        assert watch(lambda: cluster.status()["owned"] == kept, 1)
+
+
+def test_a_paused_worker_whose_links_end_while_its_agent_is_stopped_keeps_its_claims(configure):
+    cluster = configure(transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        cut_off = cluster.start().spawn_worker(0)
+        claim = cut_off.claim(5)
+        claim.write(0, b"kept")
+        links = [link for link in tap.links if link.role == "worker"]
+        sibling = cluster.spawn_worker(0)
+        sibling.claim(1)
+        with paused(cut_off, sibling):
+            cluster.agents[0].stop()
+            assert links
+            for link in links:
+                link.reset()
+            assert not watch(lambda: cluster.status()["owned"] < 5, 1)
+        assert claim.read(0, 4) == b"kept"
 
 
 def test_the_workers_of_a_process_share_the_files_by_which_they_watch_others(configure):
