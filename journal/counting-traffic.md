@@ -15,4 +15,4 @@ An agent of 0.4.0 answers with its workers' blocks, which holds up their claims,
 
 The label is `cache_namespace`, since Kubernetes has a `namespace` of its own. The alert compares a hit rate with its own past, because a good one is 20% for chat and near 100% for weights.
 
-**Left.** A keeper that is killed counts no evictions. The cache's events and the refusals that follow a worker's last scrape are lost.
+The counts of [a worker that ends](bugs/counts-that-the-page-lost-or-merged.md) are kept. The values that go with a killed keeper count as no evictions.

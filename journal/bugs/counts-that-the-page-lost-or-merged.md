@@ -11,4 +11,12 @@ Found by a model that tried 0.5.0's page in a browser. The tests are in `tests/m
 
 - **Cost.** One more message when a worker closes.
 - **Guessed wrong.** The first version reported through a call that restarts the cache's thread, and aborted in `close`.
-- **What is left.** A worker that is killed loses what it has counted since it was last asked. Counters in shared memory would mend that, but would put a table of names on the path of every get.
+
+## A killed worker
+
+It lost what it had counted since it was last asked. It now copies each of the host's counts into shared memory, which the agent reads once the worker is gone. Both are running totals, so nothing counts twice.
+
+- **Cost.** One atomic addition for each event of a call, which was not timed, and a descriptor in the worker and in the agent.
+- **Not chosen.** Sending the counts every second, which would still lose the last ones.
+- **Guessed wrong.** That this would put a table of names on the path of every get. Each namespace keeps pointers to its counts.
+- **Tests.** The four with `killed` in their names.

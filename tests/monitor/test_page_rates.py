@@ -1,5 +1,9 @@
 """The live page shows no old or partial rate as current."""
 
+import os
+import re
+import signal
+
 import pytest
 from test_page import browser, shows, text  # noqa: F401
 from test_page_staleness import REDRAW, view  # noqa: F401
@@ -7,7 +11,7 @@ from test_traffic import count, expect
 
 import tenure
 from harness import wait_until
-from monitoring import address, wait_ready
+from monitoring import address, get, wait_ready
 from sharing import start_members
 from values import spawn_user
 
@@ -120,7 +124,6 @@ def test_a_removed_devices_rejections_outlast_the_manager(browser, configure):  
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="its counts were only in its own memory", raises=AssertionError)
 def test_a_killed_workers_lookups_are_counted(one_cluster, open_cache):
     agent = wait_ready(address(one_cluster, "host"))
     open_cache(one_cluster)
@@ -128,3 +131,43 @@ def test_a_killed_workers_lookups_are_counted(one_cluster, open_cache):
     user.execute("cache.get('absent')")
     user.kill()
     assert count(agent, "cache_lookups") == 1
+
+
+@pytest.mark.release_only
+def test_a_killed_workers_lookups_count_once_with_an_agent_that_has_restarted(configure):
+    cluster = configure().start()
+    user = spawn_user(cluster)
+    wait_until(lambda: user.execute("result = cache.set('key', b'value')"))
+    cluster.agents[0].restart()
+    agent = wait_ready(address(cluster, "host"))
+    answers = r"(?m)^tenure_worker_up{.*} 1$"
+    wait_until(lambda: len(re.findall(answers, get(agent, "/metrics")[1])) == 3)  # it has two, and a keeper
+    user.execute("cache.get('absent')")
+    expect(agent, 1, "cache_lookups")
+    user.execute("cache.get('absent')")
+    user.kill()
+    assert count(agent, "cache_lookups") == 2
+
+
+@pytest.mark.release_only
+def test_a_killed_workers_busy_refusals_are_counted(configure):
+    cluster = configure().start()
+    agent = wait_ready(address(cluster, "host"))
+    worker = cluster.spawn_worker(0)
+    worker.execute("too_much = [(worker.claim(), 0, bytes(2 << 20))] * 4000")
+    busy = (
+        "result = sum(getattr(e, 'reason', '') == 'busy' for e in worker.write_many(too_much, timeout=0.1))"
+    )
+    refused = wait_until(lambda: worker.execute(busy))
+    worker.kill()
+    assert count(agent, "agent_busy_refusals") == refused
+
+
+@pytest.mark.release_only
+def test_a_killed_keepers_evictions_are_counted(one_cluster, open_cache):
+    agent = wait_ready(address(one_cluster, "host"))
+    cache = open_cache(one_cluster, namespace="small", capacity=tenure.BLOCK_SIZE)
+    for key in "abc":
+        assert cache.set(key, bytes(tenure.BLOCK_SIZE))
+    os.kill(cache.stats().keeper_pid, signal.SIGKILL)
+    expect(agent, 2, "cache_evictions", cause="capacity")

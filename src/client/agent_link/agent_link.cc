@@ -39,6 +39,7 @@ std::shared_ptr<Fd> shared_in_process(Fd file) {
 struct AgentLink::Parts {
   void connect();
   void join();
+  void pass_count_file() const;
   void receive();
   void take_lock(Letter& letter);
   void watch_sibling(Letter& letter) const;
@@ -56,6 +57,7 @@ struct AgentLink::Parts {
   Runtime::Timer retry;
   LinkTroubles agents_troubles;
   uint64_t use = 0;
+  std::shared_ptr<CountFile> count_file;
   std::shared_ptr<Testimonies> testimonies;  // of that use's slot
   std::optional<Head> head;  // once granted; another head's agent must not take this worker over
   LifeLock lock;  // closed before the socket, since the agent looks at the lock when the socket closes
@@ -86,6 +88,11 @@ void AgentLink::Parts::join() {
   fields["siblings"] = true;
   if (head) fields["head"] = *head;
   post(socket, "join", std::move(fields));
+  pass_count_file();
+}
+
+void AgentLink::Parts::pass_count_file() const {
+  if (socket && count_file) post(socket, "count_file", Json::object(), count_file->fd());
 }
 
 // The agent does not know this worker's last use, if there was one. The old lock must go, or it would make
@@ -178,6 +185,14 @@ void AgentLink::report_lost(const Identity& tenancy) {
 
 void AgentLink::leave_counts() {
   if (parts_->socket) post(parts_->socket, "counts", {{"answer", parts_->events.asked("metrics")}});
+}
+
+const std::shared_ptr<CountFile>& AgentLink::count_file() {
+  if (!parts_->count_file) {
+    parts_->count_file = std::make_shared<CountFile>();
+    parts_->pass_count_file();
+  }
+  return parts_->count_file;
 }
 
 // A forked child shares the parent's epoll set, so it must not take the sockets out of it.

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "client/agent_link/count_file.h"
 #include "core/config/accounts.h"
 #include "core/net/loop.h"
 #include "core/protocol/grant.h"
@@ -29,6 +30,8 @@ class AgentLink {
   void report_lost(const Identity& tenancy);
   // Answers "metrics" unasked, so that the host's totals have all that this worker has done.
   void leave_counts();
+  // Made at the first call.
+  const std::shared_ptr<CountFile>& count_file();
 
  private:
   struct Parts;

@@ -5,6 +5,7 @@
 
 #include "client/cache/call.h"
 #include "client/cache/keeper_start.h"
+#include "client/library/grant_reader.h"
 #include "core/net/socket.h"
 
 namespace tenure::cache {
@@ -166,8 +167,10 @@ void HostAccess::connect(Duration timeout, Duration patience) {
       // needs.
       if (link->has_ended()) throw NoKeeper("the keeper has gone");
       agent_socket_.check_folder();
+      std::shared_ptr<agent::CountFile> count_file = library::GrantReader::count_file(*worker);
       const MutexLock lock(mutex_);
       worker_ = std::move(worker);
+      counts_.copy_to(std::move(count_file));
     }
     greet(std::move(link), timeout);
   } catch (const std::exception& error) {

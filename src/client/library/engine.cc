@@ -73,6 +73,11 @@ void Engine::begin_joining(const ConnectOptions& options, const cluster::AgentSo
     shared_loop_.finish(joined_);
   });
   agent_.emplace(shared_loop_.loop, socket, options.name, std::move(events));
+  core_.on_busy_refusal([this](size_t device) {
+    shared_loop_.mutex.assume_held();
+    const OnShortage rule(OnShortage::kRetry);
+    if (agent_) ++agent_->count_file()->busy_refusals(device);
+  });
 }
 
 // A tenancy can be lost with no fence, as when other memory answered for a moment, and only the agent can
@@ -248,6 +253,12 @@ void Engine::count(const std::string& name, uint64_t amount) {
   const Inside inside(*this);
   const MutexLock lock(shared_loop_.mutex);
   counts_[name] += amount;
+}
+
+std::shared_ptr<agent::CountFile> Engine::count_file() {
+  const Inside inside(*this);
+  const MutexLock lock(shared_loop_.mutex);
+  return agent_ ? agent_->count_file() : nullptr;
 }
 
 }  // namespace tenure::library

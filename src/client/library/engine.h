@@ -149,6 +149,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   void poll(Instant until);
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until);
   void count(const std::string& name, uint64_t amount);
+  std::shared_ptr<agent::CountFile> count_file();  // null once it is closed
 
  private:
   // A thread is inside a call. It throws in a forked child.

@@ -104,6 +104,10 @@ void GrantReader::accept_only_in(const Worker& worker, const std::set<uint64_t>&
   worker.engine_->with_core([&eras](worker::WorkerCore& core) { core.extents().accept_only_in(eras); });
 }
 
+std::shared_ptr<agent::CountFile> GrantReader::count_file(const Worker& worker) {
+  return worker.engine_->count_file();
+}
+
 void GrantReader::favour(const Worker& worker, std::optional<uint64_t> era) {
   worker.engine_->with_core(
       [era](worker::WorkerCore& core) { core.room().favour(device_of(core.router(), era)); });

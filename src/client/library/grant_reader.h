@@ -9,6 +9,10 @@
 #include "core/protocol/grant.h"
 #include "tenure/tenure.h"
 
+namespace tenure::agent {
+class CountFile;
+}
+
 namespace tenure::library {
 
 struct GrantReader {
@@ -41,6 +45,7 @@ struct GrantReader {
   static void report_drains(const Worker& worker, const DrainReport& report);
   // The worker's accepts pass over the offers of other eras, until the next call.
   static void accept_only_in(const Worker& worker, const std::set<uint64_t>& eras);
+  static std::shared_ptr<agent::CountFile> count_file(const Worker& worker);  // null once it is closed
 };
 
 }  // namespace tenure::library

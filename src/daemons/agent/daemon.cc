@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "client/agent_link/count_file.h"
 #include "control/pool/config_watch.h"
 #include "core/config/keeper_file.h"
 #include "core/net/off_loop.h"
@@ -343,6 +344,8 @@ void Daemon::handle(Peer& peer, Letter& letter) {
     }
   } else if (letter.type == "counts") {
     activity_.add_last(peer.use, fields.at("answer"), loop_.now());
+  } else if (letter.type == "count_file" && peer.joined && letter.passed) {
+    count_files_[peer.use] = std::move(letter.passed);
   } else if (letter.type == "query" && !peer.query.running()) {
     const auto& topic = fields.at("topic").get_ref<const std::string&>();
     if (topic.size() > kMostTopicBytes) return refuse(peer.socket, "the agent knows no such topic", true);
@@ -405,6 +408,8 @@ void Daemon::dismiss(Use use) {
 // A worker that has only lost its lock would otherwise wait for ever for its next grant.
 void Daemon::forget(Use use) {
   dismiss(use);
+  if (const auto file = count_files_.extract(use))
+    activity_.add_last(use, read_counts(file.mapped()), loop_.now());
   folder_.remove_lock(use);
 }
 

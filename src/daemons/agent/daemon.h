@@ -86,6 +86,7 @@ class Daemon : private AgentEnvironment {
   const cluster::Config places_;  // only `dir` and `runtime`
   const std::filesystem::path socket_;
   RunFolder folder_;
+  std::map<Use, Fd> count_files_;
   CacheWatch cache_{socket_};
   KeeperStarter keeper_starter_{loop_, socket_};
   Fd listener_;

@@ -42,7 +42,7 @@ bool BulkChannel::is_hopeless(const Sender& sender, uint64_t waiting_ahead, bool
       std::min((sender.is_long() ? short_ : long_).waiting, waiting_ahead + sender.size());
   const uint64_t ahead = short_.under_way + long_.under_way + waiting_ahead + others;
   const bool refused = forecast_.refuses(runtime_.now(), *sender.limit_, ahead, sender.size(), is_new);
-  refusals_ += static_cast<uint64_t>(refused);
+  if (refused) on_refusal_();
   return refused;
 }
 
@@ -86,7 +86,7 @@ void BulkChannel::send_booking(Booking::Kind kind, uint64_t bytes, Duration time
         const std::shared_ptr<Sender> sender = asker.lock();
         if (sender && std::exchange(sender->awaits_booking_, false) && crowding == Crowding::kBusy &&
             sender->in_line()) {
-          ++refusals_;
+          on_refusal_();
           sender->refuse();
         }
         if (!long_.line.empty()) links_.is_ready(0) ? serve() : set(runtime_, runtime_.now());
@@ -97,7 +97,7 @@ bool BulkChannel::expire(const Sender& sender) {
   report_miss(sender);
   const bool refused =
       sender.limit_ && forecast_.note_miss(runtime_.now(), *sender.limit_) && sender.sent_ == 0;
-  refusals_ += static_cast<uint64_t>(refused);
+  if (refused) on_refusal_();
   return refused;
 }
 

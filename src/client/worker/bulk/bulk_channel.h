@@ -86,7 +86,7 @@ class BulkChannel final : private Runtime::Alarm {
   void shut(Status status, FenceCause cause);
   uint64_t requests_sent() const { return requests_sent_; }
   uint64_t changes_sent() const { return changes_sent_; }
-  uint64_t refusals() const { return refusals_; }
+  void on_refusal(std::function<void()> count) { on_refusal_ = std::move(count); }
   Instant data_moved_at() const { return data_moved_at_; }  // when a piece was last answered
 
  private:
@@ -141,7 +141,7 @@ class BulkChannel final : private Runtime::Alarm {
   uint64_t arrivals_ = 0;
   uint64_t requests_sent_ = 0;
   uint64_t changes_sent_ = 0;
-  uint64_t refusals_ = 0;
+  std::function<void()> on_refusal_ = [] {};
   Instant data_moved_at_;
 };
 
