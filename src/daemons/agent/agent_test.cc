@@ -206,6 +206,27 @@ TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {
   EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
 }
 
+TEST_F(AgentTest, KeepsItsTimeToFollowANewAddressThroughRestartsUntilThatIsUndone) {
+  const auto manager_dials = [&](const std::string& address) {
+    rig.manager.at(device::kStart + pool.now().time_since_epoch())
+        .store(rig.layout.header.start + DeviceFile::kDialledOffset, raw(control::server_name(address)));
+    return rig.record(0).grace_until;
+  };
+  host.join(1);
+  host.start();
+  pool.pass(1s);
+  const DeviceTime excuse = manager_dials("elsewhere");
+  ASSERT_GT(excuse, device::kStart + kGrace);
+  pool.pass(5s);
+  pool.run(host.agent->stop());
+  host.start();
+  pool.pass(5s);
+  EXPECT_EQ(rig.record(0).grace_until, excuse);
+  manager_dials(pool.sites[0].endpoint.address);
+  pool.pass(5s);
+  EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
+}
+
 TEST_F(AgentTest, KeepsTheGraceThatItAskedFor) {
   host.join(1);
   pool.run(host.agent->stop());

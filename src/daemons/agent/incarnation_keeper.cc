@@ -22,6 +22,15 @@ bool ends_incarnation(Status status) {
          status == Status::kMisplaced;
 }
 
+bool is_agents_grace(DeviceTime until) { return until != DeviceTime() && !is_excuse(until); }
+
+// The device's own file may be as old as the host's, so it counts only for an agent that has just arrived.
+bool is_at_present_address(const control::Site& site, const ControlHeader& header, bool has_just_arrived) {
+  const ServerName own = control::server_name(site.endpoint.address);
+  const auto dialled = read_as<uint64_t>(bytes_of(header).subspan(DeviceFile::kDialledOffset));
+  return dialled != 0 ? dialled == raw(own) : has_just_arrived && DeviceFile::of(header).address == own;
+}
+
 // Only programs that allow for rest answer the roll, or name themselves in it.
 bool allows_rest(const Roll& roll) {
   const auto answered =
@@ -39,7 +48,7 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
       layout_(site.blocks),
       record_(layout_.heads.at(raw(context.options.head))),
       beat_(record.beat),
-      owes_grace_(record.grace_until != DeviceTime()),
+      owes_grace_(is_agents_grace(record.grace_until)),
       rung_(context.runtime),
       commands_(std::move(commands)),
       beats_(context.runtime, site.tcp(), commands_->credential(), kBeatPatience),
@@ -176,10 +185,19 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 
 // No manager watches a device that has been removed, so neither a ban nor a fence would reach it.
 Task<> IncarnationKeeper::read_header() {
-  for (;;) {
-    const Reply reply = co_await looks_().load(layout_.header.start, sizeof(ControlFront));
+  struct Seen {
+    ControlFront front;
+    DeviceTime grace;
+  };
+  const std::array<Range, 2> ranges{
+      {{layout_.header.start, sizeof(ControlFront)}, {grace_address(), sizeof(DeviceTime)}}};
+  for (bool is_first = true;;) {
+    const Reply reply = co_await looks_().load(ranges);
     if (reply.ok()) {
-      const auto [header, backing, capacity, later_devices] = read_as<ControlFront>(reply.payload);
+      const auto [front, grace] = read_as<Seen>(reply.payload);
+      const auto& [header, backing, capacity, later_devices] = front;
+      const bool has_followed = is_at_present_address(site_, header, std::exchange(is_first, false));
+      owes_grace_ |= is_excuse(grace) && (has_followed || grace <= reply.now) && grace_length_ == 0s;
       managers_allow_rest_ = allows_rest(Roll::of(header));
       context_.note_removals(control::pool_policy(header, later_devices));
       note_unbacked(capacity.unbacked);
@@ -194,7 +212,7 @@ Task<> IncarnationKeeper::look_for_late_grace() {
   for (int64_t looks = kGrace / kGraceLook; looks > 0; --looks) {
     co_await sleep(context_.runtime, context_.until_tick(kGraceLook));
     const Reply reply = co_await bulk_.load(grace_address(), sizeof(DeviceTime));
-    if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && grace_length_ == 0s)
+    if (reply.ok() && is_agents_grace(read_as<DeviceTime>(reply.payload)) && grace_length_ == 0s)
       owes_grace_ = true;
   }
 }
@@ -208,8 +226,13 @@ bool IncarnationKeeper::seek_grace(Duration length) {
 Task<> IncarnationKeeper::ask_for_grace() {
   owes_grace_ = has_grace_ = false;
   for (;;) {
-    Reply reply = co_await beats_.load(record_, sizeof(uint64_t));  // for the device's time
-    if (reply.ok()) reply = co_await store_grace(reply.now + grace_length_);
+    Reply reply = co_await beats_.load(grace_address(), sizeof(DeviceTime));
+    if (reply.ok()) {
+      const auto standing = read_as<DeviceTime>(reply.payload);
+      const DeviceTime until =
+          std::max(reply.now + grace_length_, is_excuse(standing) ? standing : DeviceTime());
+      reply = co_await store_grace(until);
+    }
     if (reply.status == Status::kBroken) continue;
     has_grace_ = true;
     co_await sleep(context_.runtime, kGraceLook);

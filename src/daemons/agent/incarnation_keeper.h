@@ -51,7 +51,7 @@ class IncarnationKeeper {
   const Address record_;
   uint64_t beat_;
   Instant heard_ = context_.runtime.now();
-  bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
+  bool owes_grace_;  // it must give up its last run's grace, or an excuse that has served
   Duration rest_{};
   Instant needed_at_ = heard_;  // when it last had a reason not to rest
   bool managers_allow_rest_ = false;

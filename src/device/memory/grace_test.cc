@@ -60,7 +60,7 @@ TEST(Grace, GoesToHostsThatHaveNotFollowedAMoveWhenAManagerHas) {
       Status::kOk);
   for (const Duration start : {100s, 110s}) {
     rig.open(kStart + start);
-    EXPECT_EQ(rig.record(0).grace_until, kStart + 100s + kGrace);
+    EXPECT_EQ(rig.record(0).grace_until, excuse_from(kStart + 100s));
     EXPECT_EQ(rig.record(1).grace_until, DeviceTime());
   }
 }
@@ -75,8 +75,20 @@ TEST(Grace, GoesToEveryHostOnceWhenAManagerReachesARunningServerAtANewAddress) {
     return rig.record(0).grace_until;
   };
   EXPECT_EQ(after_dialling(1), DeviceTime());
-  EXPECT_EQ(after_dialling(3), kStart + 2s + kGrace);
-  EXPECT_EQ(after_dialling(3), kStart + 2s + kGrace);
+  EXPECT_EQ(after_dialling(3), excuse_from(kStart + 2s));
+  EXPECT_EQ(after_dialling(3), excuse_from(kStart + 2s));
+}
+
+TEST(Grace, BeginsWhenAManagerFollowsThoughTheServerRestartedWithItsAddressLongBefore) {
+  Rig rig({.server = ServerName{1}});
+  rig.answer_start();
+  rig.attach(0);
+  rig.options.server = ServerName{3};
+  rig.open(kStart + 1s);
+  rig.manager.now = kStart + 100s;
+  ASSERT_EQ(rig.manager.store(rig.layout.header.start + DeviceFile::kDialledOffset, 3), Status::kOk);
+  EXPECT_LE(rig.record(0).grace_until, kStart + 100s + kGrace);
+  EXPECT_GT(rig.record(0).grace_until, kStart + 100s + kGrace - 17ms);
 }
 
 TEST(StandIn, LoadsNoHintWhileTheDeviceWaitsForThePolicy) {
@@ -143,6 +155,15 @@ TEST_F(StoppedAgent, HasItsWholeGraceIfAnEarlierServerHadTheWorkersConnections) 
   rig.open(kStart + 1s);
   EXPECT_FALSE(is_fenced_after(kGraceStep));
   EXPECT_TRUE(is_fenced_after(kGrace));
+}
+
+TEST_F(StoppedAgent, HasItTooIfASiblingHasBeatenSinceAndThenHungUp) {
+  is_connected = false;
+  rig.open(kStart + 1s);
+  const Address beat = rig.layout.heads.at(0) + offsetof(HeadRecord, beat);
+  ASSERT_EQ(rig.connect(sibling.identity()).at(kStart + 2s).store(beat, 0), Status::kOk);
+  EXPECT_FALSE(is_fenced_after(2 * kGraceStep));
+  EXPECT_TRUE(is_fenced_after(2s + kGrace));
 }
 
 TEST_F(StoppedAgent, HasNoGraceOnceItIsBack) {

@@ -178,6 +178,18 @@ bool Mailbox::is_silent(const Call& call, const Fence& command) {
   return grace <= call.now && !spares_paused_workers(command.head, call.now);
 }
 
+// A holder that runs connects to each new server. A token is the time of its last connection.
+bool Mailbox::has_unheard_holder(Head head) const {
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    const SlotRecord& record = memory_.slot(head, slot);
+    const auto is_old = [this](const HeadTokens::Seat& seat) { return get(seat.latest.token) < started_; };
+    if (get(record.tenancy).is_live() && get(record.owned) > 0 &&
+        std::ranges::all_of(memory_.tokens(head).workers[raw(slot)], is_old))
+      return true;
+  }
+  return false;
+}
+
 // The workers of a stopped agent fall silent if they are paused, too. But only the dead have hung up, so the
 // others get the whole grace, a step at a time. So do those that may have been paused since an earlier server
 // had their links.
@@ -186,8 +198,8 @@ bool Mailbox::spares_paused_workers(Head head, DeviceTime now) {
   HeadRecord seen;
   control_.copy_out(address, room_of(seen));
   if (!has_worker_ || !has_stopped_agent(seen) || now >= seen.heard_at + kGrace) return false;
-  const bool may_live =
-      has_worker_(head, seen.tenancy.number()) || (seen.heard_at < started_ && seen.owned > 0);
+  const bool may_live = has_worker_(head, seen.tenancy.number()) ||
+                        (seen.heard_at < started_ && seen.owned > 0) || has_unheard_holder(head);
   const std::lock_guard lock(control_.lock_of(address + offsetof(HeadRecord, grace_until)));
   DeviceTime& until = memory_.head(head).grace_until;
   if (may_live && get(until) == seen.grace_until)

@@ -33,6 +33,7 @@ class Mailbox {
   bool must_await_sweep(Head head, DeviceTime now);
   Status fence(const Call& call, const Fence& command);
   bool is_silent(const Call& call, const Fence& command);
+  bool has_unheard_holder(Head head) const;
   bool spares_paused_workers(Head head, DeviceTime now);
   void fence_head(Call call, Head head, FenceCause cause);
   void note_losses(const Call& call, Head head);

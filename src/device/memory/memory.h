@@ -69,6 +69,7 @@ struct Superblock {
   uint64_t promised = 0;  // one more than Census::promised(), or 0 if no server has kept it
   uint64_t wanted = 0;    // see Appetite
   BlockCount held = 0;
+  uint64_t dialled_as = 0;  // see move.h
 };
 
 // What only the device knows of a head.
@@ -117,7 +118,7 @@ struct StagingRing {
   alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 2384 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
+static_assert(sizeof(Superblock) == 2392 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);

@@ -9,7 +9,7 @@ void excuse_hosts(const Memory& memory, DeviceTime unheard_since, DeviceTime now
   for (Head head{}; raw(head) < get(memory.header().heads_seen); head = head + 1) {
     HeadRecord& record = memory.head(head);
     if (get(record.tenancy).is_live() && get(record.heard_at) < unheard_since)
-      put(record.grace_until, now + kGrace);
+      put(record.grace_until, excuse_from(now));
   }
 }
 
@@ -18,6 +18,8 @@ void excuse_hosts(const Memory& memory, DeviceTime unheard_since, DeviceTime now
 void note_address(const Memory& memory, ServerName server, DeviceTime now) {
   Superblock& superblock = memory.superblock();
   if (superblock.started_as != ServerName{} && superblock.started_as != server) put(superblock.moved_at, now);
+  if (superblock.dialled_as == 0)
+    put(superblock.dialled_as, raw(superblock.started_as != ServerName{} ? superblock.started_as : server));
   put(superblock.started_as, server);
 }
 
@@ -29,10 +31,11 @@ void excuse_hosts_left_behind(const Memory& memory, DeviceTime now) {
 }
 
 // A host that is still heard may be beating at the old address, which can end at any time.
-void DialledAddress::review(DeviceTime now) {
+void review_dialled_address(const Memory& memory, DeviceTime now) {
   const uint64_t dialled =
-      get(memory_.at<uint64_t>(memory_.layout().header.start + DeviceFile::kDialledOffset));
-  if (dialled != 0 && last_.exchange(dialled) != dialled) excuse_hosts(memory_, DeviceTime::max(), now);
+      get(memory.at<uint64_t>(memory.layout().header.start + DeviceFile::kDialledOffset));
+  if (dialled != 0 && std::atomic_ref(memory.superblock().dialled_as).exchange(dialled) != dialled)
+    excuse_hosts(memory, DeviceTime::max(), now);
 }
 
 }  // namespace tenure::device

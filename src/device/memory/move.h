@@ -12,17 +12,7 @@ void note_address(const Memory& memory, ServerName server, DeviceTime now);
 // Call before a manager is admitted. Only from then on could a host be fenced, so its grace begins then.
 void excuse_hosts_left_behind(const Memory& memory, DeviceTime now);
 
-// For a server whose address changes while it runs, which only a manager's word shows.
-class DialledAddress {
- public:
-  DialledAddress(const Memory& memory, ServerName at_start) : memory_(memory), last_(raw(at_start)) {}
-
-  // Call after each store of a manager. Safe from any thread.
-  void review(DeviceTime now);
-
- private:
-  const Memory& memory_;
-  std::atomic<uint64_t> last_;
-};
+// Call after each store of a manager, on any thread. Only its word shows that it has followed a new address.
+void review_dialled_address(const Memory& memory, DeviceTime now);
 
 }  // namespace tenure::device
