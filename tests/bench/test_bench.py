@@ -48,10 +48,20 @@ def workload(tmp_path):
 def bench(tmp_path):
     """Runs it to the end, and returns the report."""
 
-    def go(file, *arguments):
+    def go(file, *arguments, under=(), timeout=400):
         kept = tmp_path / "kept"
         try:
-            run(BENCH, file, "--json", tmp_path / "report.json", "--keep", kept, *arguments, timeout=400)
+            run(
+                *under,
+                BENCH,
+                file,
+                "--json",
+                tmp_path / "report.json",
+                "--keep",
+                kept,
+                *arguments,
+                timeout=timeout,
+            )
             assert not [out.name for out in kept.glob("*.out") if TROUBLE.search(out.read_text())]
         finally:
             for out in sorted(kept.glob("*.out")):

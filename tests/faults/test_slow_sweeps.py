@@ -1,15 +1,21 @@
 """Sweeps of the largest pool, and other work of managers and operators, over a slow link."""
 
+import contextlib
+import json
+import os
 import re
 import subprocess
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 
 import tenure
 import wiretap
+from faults import crowded_core
 from harness import TENURE, wait_until
 
 
@@ -64,3 +70,31 @@ def test_an_extent_that_fits_the_quota_is_added_over_a_slow_link(configure, monk
     finally:
         for tap in taps:
             tap.close()
+
+
+@pytest.mark.long
+def test_a_starved_device_that_serves_claims_frees_a_large_host_in_time(configure):
+    cluster = configure(hosts=4, size="8TiB", transport="tcp")
+    cluster.set_config("device", 0, log_size="256MiB")
+    victim, other = cluster.start().connect(0), cluster.connect(1)
+    held = [(victim.claim(10_000), other.claim(50_000)) for _ in range(60)]
+    with crowded_core(loops=6) as core:
+        for thread in map(int, os.listdir(f"/proc/{cluster.devices[0].pid}/task")):
+            os.sched_setaffinity(thread, [core])
+            os.setpriority(os.PRIO_PROCESS, thread, 19)
+        with contextlib.suppress(FileNotFoundError):  # the kernel may share a core among sessions first
+            Path(f"/proc/{cluster.devices[0].pid}/autogroup").write_text("19")
+        cluster.agents[0].kill()
+        end = time.monotonic() + 60
+        while time.monotonic() < end:
+            with contextlib.suppress(tenure.Unavailable):
+                other.claim(1).release()
+            time.sleep(0.2)
+        fed_at = datetime.now(UTC)
+    wait_until(lambda: cluster.status()["owned"] <= 50_000 * len(held))
+    wait_until(lambda: cluster.status()["awaiting_sweep"] == 0)
+    fence = json.loads(cluster.tenure("events", "--json").stdout.splitlines()[0])
+    assert (fed_at - datetime.fromisoformat(fence["time"])).total_seconds() > 10
+    took = float(re.search(r"slowest fence to free: ([\d.]+) ms", cluster.tenure("audit").stdout)[1])
+    print(f"measured: a starved device's fence to free: {took} ms")
+    assert took < 10_000

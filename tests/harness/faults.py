@@ -2,7 +2,9 @@
 
 import collections
 import contextlib
+import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -141,6 +143,19 @@ def dead(*daemons):
     yield
     for daemon in daemons:
         daemon.start()
+
+
+@contextlib.contextmanager
+def crowded_core(loops):
+    """The number of a core on which that many processes spin."""
+    core = max(os.sched_getaffinity(0))
+    spin = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: pass"
+    with contextlib.ExitStack() as stack:
+        for _ in range(loops):
+            loop = stack.enter_context(subprocess.Popen([sys.executable, "-c", spin], env=native_env()))
+            stack.callback(loop.kill)
+            os.sched_setaffinity(loop.pid, [core])
+        yield core
 
 
 @contextlib.contextmanager
