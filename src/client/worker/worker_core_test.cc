@@ -44,9 +44,10 @@ TEST_F(Outage, ALoadWaitsToHearOfADeviceThatWasAdded) {
             Status::kOk);
   std::array<std::byte, 8> bytes{};
   std::vector<bool> loaded;
-  for (const uint64_t address : {kBlocks * kBlockBytes, 2 * kBlocks * kBlockBytes - 4})
+  for (const uint64_t address : {kBlocks * kBlockBytes, 2 * kBlocks * kBlockBytes - 4}) {
     core.access_raw(address, Target(bytes), 10s,
                     [&](const Result<>& result) { loaded.push_back(result.ok()); });
+  }
   pool.pass(500ms);
   core.update(grant);
   pool.pass(1s);

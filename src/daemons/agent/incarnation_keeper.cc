@@ -229,8 +229,9 @@ Task<> IncarnationKeeper::ask_for_grace() {
     Reply reply = co_await beats_.load(grace_address(), sizeof(DeviceTime));
     if (reply.ok()) {
       const auto standing = read_as<DeviceTime>(reply.payload);
-      const DeviceTime until =
-          std::max(reply.now + grace_length_, is_excuse(standing) ? standing : DeviceTime());
+      DeviceTime until = reply.now + grace_length_;
+      if (is_excuse(standing) && standing > reply.now)
+        until = std::max(standing, excuse_from(until - kGrace));
       reply = co_await store_grace(until);
     }
     if (reply.status == Status::kBroken) continue;

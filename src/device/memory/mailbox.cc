@@ -180,6 +180,7 @@ bool Mailbox::is_silent(const Call& call, const Fence& command) {
 
 // A holder that runs connects to each new server. A token is the time of its last connection.
 bool Mailbox::has_unheard_holder(Head head) const {
+  if (memory_.is_new()) return false;
   for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
     const SlotRecord& record = memory_.slot(head, slot);
     const auto is_old = [this](const HeadTokens::Seat& seat) { return get(seat.latest.token) < started_; };
