@@ -5,4 +5,5 @@
 - **Cause.** The device allowed for an earlier server's connections only while it had heard nothing from the whole host.
 - **Fix.** It also does while any slot that holds blocks has yet to connect to this server.
 - **Cost.** If such a worker dies unseen, its blocks wait for up to 60 s.
-- **Test.** `StoppedAgent.HasItTooIfASiblingHasBeatenSinceAndThenHungUp`.
+- **Guessed wrong.** That a running worker always renews its link for claims. That link waits for the agent, so a shutdown took over 25 s. A beat now counts too.
+- **Tests.** `StoppedAgent.HasItTooIfASiblingHasBeatenSinceAndThenHungUp`, and the one after it.

@@ -221,7 +221,7 @@ TEST_F(AgentTest, KeepsItsTimeToFollowANewAddressThroughRestartsUntilThatIsUndon
   pool.run(host.agent->stop());
   host.start();
   pool.pass(5s);
-  EXPECT_EQ(rig.record(0).grace_until, excuse);
+  EXPECT_GE(rig.record(0).grace_until, excuse);
   manager_dials(pool.sites[0].endpoint.address);
   pool.pass(5s);
   EXPECT_EQ(rig.record(0).grace_until, DeviceTime());

@@ -114,6 +114,7 @@ void ControlArea::note_beat(const Call& call) {
   HeadRecord& record = memory_.head(call.caller.head);
   // However late a worker's beat is, it must not pass for that of an agent that came back.
   if (call.caller.role == Role::kWorker) {
+    put(stood_in_[Layout::slot_index(call.caller.head, call.caller.slot)], 1);
     const std::lock_guard lock(
         lock_of(memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, grace_until)));
     if (get(record.grace_until) != DeviceTime())

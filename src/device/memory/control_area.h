@@ -24,6 +24,10 @@ class ControlArea {
 
   // Held by whoever writes the word at `address` for a caller.
   SpinLock& lock_of(Address address) const;
+  // Whether a worker in that slot has beaten for its host since this server started.
+  bool has_stood_in(Head head, Slot slot) const {
+    return get(stood_in_[Layout::slot_index(head, slot)]) != 0;
+  }
 
  private:
   struct alignas(kLineBytes) LineLock : SpinLock {};
@@ -43,6 +47,7 @@ class ControlArea {
   SparseArray<LineLock> line_locks_{kLineLocks};
   // Apart from the others, because an access to an offer's body holds one for long.
   SparseArray<SpinLock> offer_locks_{size_t{kMaxHeads} * kOffersPerHead};
+  SparseArray<uint8_t> stood_in_{size_t{kMaxHeads} * kMaxSlots};
 };
 
 }  // namespace tenure::device

@@ -166,6 +166,15 @@ TEST_F(StoppedAgent, HasItTooIfASiblingHasBeatenSinceAndThenHungUp) {
   EXPECT_TRUE(is_fenced_after(2s + kGrace));
 }
 
+TEST_F(StoppedAgent, HasNoMoreIfTheHolderItselfHasBeatenSinceAndThenHungUp) {
+  is_connected = false;
+  rig.open(kStart + 1s);
+  const Client stand_in = rig.connect(Credential{worker.identity()}.for_purpose(Purpose::kWatch).identity);
+  ASSERT_EQ(stand_in.at(kStart + 2s).store(rig.layout.heads.at(0) + offsetof(HeadRecord, beat), 0),
+            Status::kOk);
+  EXPECT_TRUE(is_fenced_after(2 * kGraceStep));
+}
+
 TEST_F(StoppedAgent, HasNoGraceOnceItIsBack) {
   set_grace({});
   EXPECT_TRUE(is_fenced_after(3s));

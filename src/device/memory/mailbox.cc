@@ -178,13 +178,13 @@ bool Mailbox::is_silent(const Call& call, const Fence& command) {
   return grace <= call.now && !spares_paused_workers(command.head, call.now);
 }
 
-// A holder that runs connects to each new server. A token is the time of its last connection.
+// A holder that runs connects to each new server, or beats there. A token is the time of a connection.
 bool Mailbox::has_unheard_holder(Head head) const {
   if (memory_.is_new()) return false;
   for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
     const SlotRecord& record = memory_.slot(head, slot);
     const auto is_old = [this](const HeadTokens::Seat& seat) { return get(seat.latest.token) < started_; };
-    if (get(record.tenancy).is_live() && get(record.owned) > 0 &&
+    if (get(record.tenancy).is_live() && get(record.owned) > 0 && !control_.has_stood_in(head, slot) &&
         std::ranges::all_of(memory_.tokens(head).workers[raw(slot)], is_old))
       return true;
   }
