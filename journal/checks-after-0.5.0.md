@@ -55,7 +55,7 @@ Another model that wrote none of them reviewed `61962592`, `a09908d9`, and `a753
 
 | Check | What it could hide | Why | Judged by |
 |---|---|---|---|
-| `4af7551a`: in two tests of a starved sweep the fixture does the lanes' part, in no time | Real lanes that miss the 10 s when starved. Their own test has no load, and 30 s | The simulated pool has no threads. The starved soaks were not rerun | Reading |
+| `4af7551a`: in two tests of a starved sweep the fixture does the lanes' part, in no time | Real lanes that miss the 10 s when starved. Their own test has no load, and 30 s | The simulated pool has no threads. [Two long tests](bugs/a-starved-device-sweeps-late.md) now hold real, starved lanes to the 10 s, but CI runs neither | Reading |
 | `fe6654c8`: the page's counts have 30 s to show, and a device is removed only once the manager has seen its rejection | A rejection just before a removal, or a restart just after | A running user hands its counts over at intervals: with no wait, 5 of 5 stalled runs missed one. A removed device is no longer polled. [Closed users have no wait again](#put-back-later) | Running: the three old tests pass after. The two of counts fail before |
 | `bd156d9d`: the audit lets a worker fence another slot of its host | Such a fence while the agent runs | The fix needs it, and the log has no contents, so it cannot show whether the agent had stopped. `grace_test.cc` checks that the device then refuses | Reading |
 | `4965ce10`: a deleted value's bytes may stay for 1 s, and not 0 | A load by address in that second | The keeper wipes them, not the delete, so the old test's demand is not met. It is [an expected failure again](#put-back-later) | Running: it fails before |
