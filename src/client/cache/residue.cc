@@ -32,8 +32,10 @@ std::vector<ValuePiece> Residue::take(absl::FunctionRef<bool(BlockId)> eligible)
       next = pieces_.lower_bound((raw(piece.block()) + uint64_t{1}) * kBlockBytes);
       continue;
     }
-    const uint64_t length = std::min(piece.length(), left);
-    left -= length;
+    // A set would pass over a sliver beside the wipe, and evict instead of waiting.
+    if (piece.length() > left && !taken.empty()) break;
+    const uint64_t length = piece.length() < 2 * kBytesInRound ? piece.length() : kBytesInRound;
+    left -= std::min(left, length);
     if (!taken.empty() && end_of(taken.back()) == piece.place() && piece.offset() > 0) {
       taken.back() = {piece.block(), taken.back().offset(), taken.back().length() + length};
     } else {

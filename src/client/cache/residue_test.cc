@@ -75,6 +75,17 @@ TEST_F(Wiping, IsAwaitedByASetThatWouldEvictAndByADrain) {
   EXPECT_EQ(present("abc"), "ac");
 }
 
+TEST_F(Wiping, LeavesNoSliverThatMakesASetEvict) {
+  supply.share = 1;
+  ASSERT_TRUE(write('a', 55) && write('b', 9));
+  erase('b');
+  ASSERT_TRUE(wipe());
+  EXPECT_FALSE(write('c', 9));
+  EXPECT_FALSE(wipe());
+  EXPECT_TRUE(write('c', 9));
+  EXPECT_EQ(present("abc"), "ac");
+}
+
 TEST_F(Wiping, PassesOverWhatAnOldListNamesThatIsNotFree) {
   ASSERT_TRUE(write('a', 60));
   const ValuePiece rest{BlockId{}, 60 * kUnit, 4 * kUnit};
