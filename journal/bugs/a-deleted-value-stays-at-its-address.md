@@ -4,7 +4,8 @@
 - **Cause.** A delete changed only the index, so the bytes stayed until their room was used again, perhaps for ever.
 - **Fix.** The keeper notes which free bytes are a deleted or cleared value's. After each probe that the device answers, it stores zeros there, 256 KiB at a time. Meanwhile it treats those bytes as a reservation: a set waits for them rather than evict, a drain waits before it copies the block, and they are spoiled if no answer comes.
 - **It cannot be done before `delete` returns.** A delete is promised to work while the keeper is paused or the device is away, when nothing can change those bytes safely. The deleter cannot store the zeros itself: if it were paused, they could land on the room's next value.
-- **What is left.** Replaced and evicted values are not wiped, which would double the stores of a busy cache. Another host's clear only renames a shared namespace's keys, so the holder evicts those values as any others. Wiping them would take a letter to every holder, or keepers that poll their epochs. Neither was tried, and `test_a_value_that_another_host_has_cleared_is_wiped` is expected to fail.
+- **What is left.** Replaced and evicted values are not wiped, which would double the stores of a busy cache.
+- **Another host's clear** only renamed a shared namespace's keys, so the holder kept the bytes. Each keeper now loads the epochs of its shared namespaces from one device every 2 s. Its patrol of the index erases the values of earlier epochs, a part at a time, so that no set waits for millions. A letter to every holder would have missed those that were away. A value that a library of 0.5.0 set has no known epoch, and still waits for its eviction. The test is `test_a_value_that_another_host_has_cleared_is_wiped`.
 - **A tester of the fix** restarted the keeper just after a delete, and the bytes stayed. A keeper now leaves the next a list. It is only advice: a piece that is not free is passed over.
 - **Cost.** One store for the deleted bytes, unless a set or the block's release comes first. The keeper looks up each erased value's key once more.
 - **Tests.** `residue_test.cc`, and `test_a_deleted_value_cannot_be_loaded_by_its_address_for_long`.

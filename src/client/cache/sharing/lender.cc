@@ -6,6 +6,7 @@
 
 #include "client/cache/sharing/answer_writer.h"
 #include "client/cache/sharing/ask_queues.h"
+#include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/heir.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
@@ -46,7 +47,7 @@ class Desk : private Lines::Reader {
       warn_of_refusals();
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
-        for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
+        probe();
       }
       bequeath(wanted_bequest());
       const Duration rest = hints_.step() || bequest_ ? kRestBetweenBatches : kRest;
@@ -84,6 +85,28 @@ class Desk : private Lines::Reader {
     // The hints of what it is still inheriting must not replace those of its own heirs.
     if (is_leaving_ && !bequest_ && index_.header().inherits == 0) bequest_.emplace(lines_, index_, news);
     if (bequest_) bequest_->step();
+  }
+
+  // A clear that succeeds has reached every device, so any one can tell of it. The probe comes first, since a
+  // former member's load would count as a rejected access.
+  void probe() {
+    for (bool is_first = true; const size_t device : members(lines_.prompt())) {
+      const Lines::Handler look = [this, device](const ReplyView& reply) {
+        if (reply.status == Status::kOk) look_for_clears(device);
+      };
+      lines_.send(device, Op::kCas, {}, this, std::exchange(is_first, false) ? look : nullptr);
+    }
+  }
+
+  void look_for_clears(size_t device) {
+    for (const auto& known : loans_.epochs()) {
+      const Range range{epoch_address(lines_.layout(device), known.first), sizeof(ClearEpoch)};
+      lines_.send(device, Op::kLoad, bytes_of(range), this,
+                  [this, space = known.first](const ReplyView& reply) {
+                    if (reply.status == Status::kOk && reply.payload.size() == sizeof(ClearEpoch))
+                      loans_.note_epoch(space, read_as<ClearEpoch>(reply.payload));
+                  });
+    }
   }
 
   void warn_of_refusals() {
