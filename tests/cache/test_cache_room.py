@@ -42,14 +42,15 @@ def test_the_next_keeper_wipes_what_the_last_had_no_time_for(one_cluster, open_c
     assert cache.get("kept") == b"value"
 
 
-@pytest.mark.xfail(reason="a holder does not hear of another host's clear", raises=pytest.fail.Exception)
 def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
     cluster = start_members(configure, hosts=2)
-    assert open_cache(cluster, shared=True).set("cleared", b"a secret")
+    holder = open_cache(cluster, shared=True)
+    assert holder.set("cleared", b"a secret")
     assert open_cache(cluster).set("kept", b"value") and open_cache(cluster, 1, shared=True).clear()
+    assert holder.set("later", b"value")
     worker = cluster.connect(0)
-    if not watch(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK), 3):
-        pytest.fail("a worker of its holder's host can still load it")
+    wait_until(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK))
+    assert holder.get("later") == b"value"
 
 
 def test_the_keepers_log_says_once_why_a_set_was_refused(one_cluster, open_cache):
