@@ -2,12 +2,14 @@
 
 import os
 import signal
+import socket
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import BLOCK, wait_until, watch
-from keepers import first_block, keeper_paused
+from keepers import first_block, index_of, keeper_paused
 from sharing import start_members
 
 
@@ -51,6 +53,32 @@ def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
     worker = cluster.connect(0)
     wait_until(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK))
     assert holder.get("later") == b"value"
+
+
+@pytest.mark.release_only
+def test_stats_after_a_clear_keep_no_other_user_waiting(one_cluster, open_cache):
+    cache, hello, stats = open_cache(one_cluster), 1, 2
+    assert all(cache.set_many([(str(key), b"value") for key in range(50_000)]))
+    with index_of(one_cluster).open("rb") as file:
+        index = file.read(24)[16:]
+    asker, other = (socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2))
+
+    def send(user, verb):
+        user.send(struct.pack("<II8sQ16x", 2, verb, index, 1))
+
+    def values_told(user):
+        return struct.unpack_from("<Q", user.recv(4096))[0]
+
+    with asker, other:
+        for user in asker, other:
+            user.connect(str(one_cluster.runtime / "host-0.cache.sock"))
+            send(user, stats)
+            assert values_told(user) == 50_000
+        with keeper_paused(cache):
+            assert cache.clear()
+            send(asker, stats)
+            send(other, hello)
+        assert values_told(other) > 0 and values_told(asker) == 0
 
 
 def test_the_keepers_log_says_once_why_a_set_was_refused(one_cluster, open_cache):

@@ -21,7 +21,8 @@ class Sessions {
   void tend();
   // Tries the sets that wait for room again, the oldest first. True if any still waits.
   bool serve_waiting();
-  // Whether the keeper should poll instead of sleeping, because a user makes one set after another.
+  // Whether the keeper should poll instead of sleeping, because a user makes one set after another, or
+  // waits for stats.
   bool polls();
   // Whether a set waits for more blocks than other hosts have given up so far.
   bool gathers() const;
@@ -34,6 +35,10 @@ class Sessions {
     Instant since;
     std::optional<Grouping> grouping;
     BlockCount blocks_before = 0;  // in the store
+  };
+  struct StatsRequest {
+    NamespaceId space{};
+    uint64_t after = 0;  // see Store::begin_collecting()
   };
   // Its reservations stand however slow its user is, unless that is paused and another finds no room, or
   // they hold up a drain.
@@ -48,6 +53,7 @@ class Sessions {
     uint64_t turn = 0;                     // of its latest set, among all
     bool asks_again = false;               // and so keeps its turn
     std::optional<Contention> contention;  // while other sets have its room
+    std::optional<StatsRequest> wants_stats;
   };
 
   void accept();
@@ -70,6 +76,7 @@ class Sessions {
   bool has_running_writer(Duration within) const;
   bool abandon_paused_writers();
   void abandon_writers_that_hold_up_drains();
+  void answer_stats(UserSession& session);  // if they are due
   bool reply(UserSession& session, ByteView bytes);
   Bytes stats(NamespaceId space) const;
 
