@@ -18,3 +18,4 @@ The same case then took 3.5, 3.7 and 3.7 s.
 
 **Tests.** `SweepTest.OneBlockIsFreeInTenSecondsThoughEachTurnTakesThree` and `StarvedDevice.IsSweptInTenSecondsIfItsAnswersTakeThree`.
 Their fixture sweeps in no time, so two long tests have real lanes: `test_a_starved_device_that_serves_claims_frees_a_large_host_in_time`, which measured 2.8 s, and `test_every_promise_holds_in_a_soak_on_one_core`.
+The latter's `soak-full` case passed once, with 82 fences. The slowest was free after 8.2 s, which was not traced.
