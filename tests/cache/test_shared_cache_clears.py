@@ -62,7 +62,7 @@ def test_a_blank_device_beside_a_silent_one_clears_nothing(configure, open_cache
     wait_until(lambda: cache.set("key", b"value"))
 
     def epochs_made():
-        cache.exists("other")
+        cache.set("other", b"")
         return sum(
             (line["op"], line.get("area")) == ("cas", "clear-epochs") for line in cluster.log("--device", 1)
         )
