@@ -101,6 +101,28 @@ def test_a_drains_request_that_an_undrain_overtakes_asks_for_nothing(configure, 
         assert not watch(lambda: cache.stats().evictions, 2)
 
 
+def test_a_drain_asks_once_every_added_device_has_answered_though_another_is_down(configure):
+    cluster = configure(hosts=1, size="64MiB").start()
+    worker = cluster.connect(0)
+    claim, requests = worker.claim(), worker.release_requests()
+    for _ in range(2):
+        cluster.tenure("device", "add", "--size", "64MiB", check=False)
+    last = cluster.device_daemon(2)
+    last.start()
+    wait_until(lambda: cluster.status()["devices"][2]["state"] == "serving")
+    assert cluster.tenure("device", "drain", 0, "--wait", "1s", check=False).returncode == 1
+    assert requests.get(timeout=1) is None
+    last.stop()
+    argv = [TENURE, "device", "drain", "0", "--wait", "10m", "--dir", cluster.dir]
+    with subprocess.Popen(argv, env=native_env(), stderr=subprocess.PIPE) as drain:
+        try:
+            assert drain.stderr.readline()  # its first word of progress
+            cluster.device_daemon(1).start()
+            assert requests.get(timeout=60).blocks == claim.blocks
+        finally:
+            drain.kill()
+
+
 @pytest.mark.parametrize("has_started", [True, False])
 def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configure, open_cache, has_started):
     cluster = start_members(configure, hosts=1, size="64MiB")

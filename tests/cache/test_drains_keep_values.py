@@ -347,3 +347,19 @@ def test_the_hot_values_stay_though_another_host_takes_the_blocks_that_a_drain_f
             while "other hosts took" not in log_of(cluster):
                 rival.set(str(time.monotonic_ns()), bytes(BLOCK))
         assert len(missing(heir, hot)) <= 3  # the heir may be asked for some of its first blocks
+
+
+def test_a_full_pools_drain_drops_no_more_while_its_releases_are_held_up(configure, member):
+    cluster = configure(hosts=2, size="64MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir = member(cluster, 0), member(cluster, 1)
+        kept = use_all_but_one(leaver, fill(leaver, "key", 32, BLOCK))
+        store = tap.trap("worker", "store", head=1, least=20 * KIB)
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        store.wait()
+        with tap.condition("no requests", "worker", head=0, purpose=0):
+            store.let_go()
+            time.sleep(5)
+        cluster.tenure("host", "drain", 0, "--wait", "120s")
+        wait_until(lambda: not missing(heir, kept))

@@ -8,6 +8,7 @@ namespace tenure::cache {
 namespace {
 
 constexpr Duration kReadingLasts = 3s;
+constexpr Duration kTurn = 50ms;
 constexpr Duration kGetsEndWithin =
     10s;                            // of values that have been passed on, unless their askers are paused
 constexpr int kReportRepeats = 40;  // since a store is lost with its link
@@ -78,6 +79,11 @@ void Departure::step() {
     lender_.start();
     erase_cleared();
     store_.release_empty_blocks();  // in a full pool, the heirs wait for them
+    if (Instant::clock::now() > turned_at_ + kTurn &&
+        library::GrantReader::survey(worker_, turned_at_).host_is_drained.has_value()) {
+      turned_at_ = Instant::clock::now();
+      bequest_->keeper_has_turned = true;
+    }
     const MutexLock lock(bequest_->mutex);
     unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
     if (!bequest_->outcome) return;

@@ -55,6 +55,7 @@ class Departure {
   std::optional<Instant> since_;
   std::shared_ptr<BequestNews> bequest_;             // once the last writers have finished
   uint64_t unshared_ = reporter_.report().unshared;  // values that have made way for it
+  Instant turned_at_ = started_;
 };
 
 }  // namespace tenure::cache

@@ -150,6 +150,13 @@ class DeviceConsole {
   std::set<std::pair<Head, Incarnation>> failed_;          // which the user has been told
 };
 
+// Holders count on no added device until it has answered, and would evict for lack of room.
+bool awaits_a_device(const control::PoolStatus& pool) {
+  return std::ranges::any_of(pool.unreached, [&pool](const control::Unreached& each) {
+    return pool.policy.servers[raw(each.device)] == Setting();
+  });
+}
+
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
   control::ChangeOutcome outcome = device.require(Duty::kDraining);
@@ -167,10 +174,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
   device.stop_asking();  // a head has room for only a few requests
   const control::PoolStatus before = device.status();
   const DrainReports earlier = drain_reports(before);
-  // Holders do not know of an added device until it has answered, and would evict for lack of room.
-  const auto is_unknown = [&before](const control::Unreached& other) {
-    return raw(other.device) >= std::max(before.policy.pool.split.value(), 1U);
-  };
+  bool holds_off = awaits_a_device(before);
   // New memory that still waits for the policy does not drain yet, but grants nothing.
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
   DrainProgress progress(common);
@@ -184,7 +188,8 @@ int drain(const Common& common, const DeviceFlags& flags) {
     if (heads.is_removed()) return true;
     if (heads.ok()) progress.note(heads.held());
     if (grants() && !device.status().policy.drains(device.index())) return true;
-    if (std::ranges::none_of(outcome.unreached, is_unknown) || !heads.ok()) {
+    holds_off = holds_off && awaits_a_device(device.status());
+    if (!holds_off || !heads.ok()) {
       device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
       if (!heads.ok() || heads.held() > 0) return false;
     }

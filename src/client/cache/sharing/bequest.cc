@@ -151,7 +151,8 @@ void Bequest::advance() {
     const MutexLock lock(news_->mutex);
     will_->count_on_from(news_->gone);
   }
-  clock_ += std::min(passed, kLongestStep);
+  if (news_->keeper_has_turned.exchange(false)) clock_stops_at_ = clock_ + kLongestStep;
+  clock_ = std::min(clock_ + passed, clock_stops_at_);
   const bool deals = clock_ >= *next_round_ && !awaits_keeper();
   for (auto next = heirs_.begin(); next != heirs_.end();) {
     auto& [head, heir] = *next;

@@ -17,6 +17,8 @@ struct BequestNews {
 
   const std::vector<NamespaceId> spaces;
   const uint32_t id;
+  // The keeper sets it each time that devices have answered behind its releases.
+  std::atomic<bool> keeper_has_turned = false;
   Mutex mutex;
   // Nothing more is offered until the values of earlier epochs have been erased.
   std::map<NamespaceId, ClearEpoch> new_epochs ABSL_GUARDED_BY(mutex);
@@ -83,7 +85,9 @@ class Bequest {
   Instant look_again_at_{};     // at those two
   bool takes_account_ = false;  // the last round is over
   Instant stepped_at_ = lines_.loop().now();
-  Duration clock_{};                         // it stands while no device answers, or this process is paused
+  // It stands while no device answers, or the keeper cannot give back the blocks that have been emptied.
+  Duration clock_{};
+  Duration clock_stops_at_{};
   std::optional<Duration> next_round_ = 0s;  // by that clock, unless it has ended
 };
 

@@ -128,6 +128,7 @@ class Will {
   bool makes_way_ = false;
   uint64_t blocks_at_first_ = 0;
   uint64_t bytes_in_free_room_ = 0;  // of the values that heirs took with no leave to evict
+  uint64_t taken_by_last_way_ = 0;   // of those
   uint64_t way_ = 0;                 // the bytes that have made way
   uint64_t wide_way_ = 0;            // so many keep a drain from crawling
   Duration took_at_{};

@@ -163,9 +163,10 @@ struct Survival {
 
 enum class Trouble : uint8_t {
   kNone,
-  kFaults,    // the heir falls silent now and then, and a third of the blocks are away for a while
-  kRivals,    // take each block that comes free, and yield half of the pool on demand
-  kHoarders,  // do the same, and yield nothing
+  kFaults,       // the heir falls silent now and then, and a third of the blocks are away for a while
+  kHalfDrained,  // every other block lies on a drained device, and is no room for the heir
+  kRivals,       // take each block that comes free, and yield half of the pool on demand
+  kHoarders,     // do the same, and yield nothing
 };
 
 Survival drain_full_pool(uint64_t size, BlockCount blocks, Trouble trouble = Trouble::kNone) {
@@ -188,8 +189,10 @@ Survival drain_full_pool(uint64_t size, BlockCount blocks, Trouble trouble = Tro
     }
   }
   drain.on_leaving = [&](EntryRef value) {
-    for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces)
-      heir.supply.most_granted += --pieces[piece.block()] == 0 ? 1 : 0;
+    for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces) {
+      const bool is_room = trouble != Trouble::kHalfDrained || raw(piece.block()) % 2 == 0;
+      heir.supply.most_granted += --pieces[piece.block()] == 0 && is_room ? 1 : 0;
+    }
   };
   if (trouble >= Trouble::kRivals) drain.on_leaving = [](EntryRef /*value*/) {};
   bool has_demanded = false;
@@ -203,7 +206,7 @@ Survival drain_full_pool(uint64_t size, BlockCount blocks, Trouble trouble = Tro
     return is_away ? Will::Condition::kAway : Will::Condition::kReadable;
   });
   drain.run(will);
-  EXPECT_EQ(has_demanded, trouble >= Trouble::kRivals);
+  EXPECT_EQ(has_demanded, trouble >= Trouble::kHalfDrained);
   will.note_evicted(heir.index->header().evictions);
   EXPECT_EQ(will.tally().passed_on, heir.store->values());
   EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size() - heir.store->values());
@@ -243,6 +246,13 @@ TEST(Will, WidensTheWayAtTheCostOfColdValuesThoughEachBlockHasHotOnes) {
 
 TEST(Will, KeepsTheHotValuesThoughOthersTakeEveryBlockThatItFrees) {
   EXPECT_EQ(drain_full_pool(240'000, 256, Trouble::kRivals).hot_bytes_lost, 0);
+}
+
+TEST(Will, FillsTheRoomThoughHalfOfItsBlocksAreNone) {
+  for (const uint64_t size : {kUnit, 2 * kUnit, 4 * kUnit, 8 * kUnit})
+    EXPECT_LE(drain_full_pool(size, 192, Trouble::kHalfDrained).lost_bytes,
+              96 * kBlockBytes + most_lost(size))
+        << size;
 }
 
 TEST(Will, EndsThoughOthersKeepEveryBlockThatItFrees) {
