@@ -401,3 +401,17 @@ def test_a_host_that_lacks_the_newest_device_cannot_clear(configure, open_cache)
         cluster.device_daemon(1).start()
         wait_until(lambda: not cache.clear())
     wait_until(cache.clear)
+
+
+@pytest.mark.parametrize("fault", [dead, paused])
+def test_a_get_whose_own_copy_fails_goes_on_to_another_hosts(members, asker, open_cache, fault):
+    values = {f"key-{number}": value_of(number, BLOCK) for number in range(4)}
+    first, hasty = open_cache(members, 0, shared=True), open_cache(members, 0, shared=True, timeout=1)
+    assert all(first.set_many(values))
+    free = [device["free"] for device in members.status()["devices"]]
+    # The keeper would soon say that the device is silent, and its copies would be passed over.
+    with keeper_paused(first), fault(members.devices[free.index(min(free))]):
+        second = open_cache(members, 1, shared=True, timeout=1)
+        wait_until(lambda: all(second.set_many(values)))
+        wait_until(lambda: hasty.get_many(values) == list(values.values()))
+        wait_until(lambda: all(hasty.exists_many(values)))

@@ -52,6 +52,26 @@ struct SharedSpace::Batch {
         count(std::min(kMostHintsAtOnce, keys.size() - start)),
         hints(lines, sort_out(keys, aim, patience)) {}
 
+  // For those of `whole` whose own copies have failed. Sends for their hints.
+  Batch(const Batch& whole, Keys keys, const std::function<bool(size_t)>& has_failed)
+      : lines(whole.lines),
+        board(whole.board),
+        view(whole.view),
+        names(whole.names),
+        first(whole.first),
+        count(whole.count),
+        hints(lines, [&]() -> std::span<const KeyHash> {
+          for (const OwnValue& value : whole.here) {
+            if (has_failed(value.at)) seek_elsewhere(value.at, names.shared(keys[value.at]));
+          }
+          return hashes;
+        }()) {}
+
+  void seek_elsewhere(size_t at, const HashedKey& name) {
+    elsewhere.push_back(at);
+    hashes.push_back(name.hash);
+  }
+
   std::span<const KeyHash> sort_out(Keys keys, Aim aim, Duration patience) {
     for (size_t at = first; at < first + count; ++at) {
       const HashedKey name = names.shared(keys[at]);
@@ -59,8 +79,7 @@ struct SharedSpace::Batch {
       if (std::optional<Location> location = looks ? view.index->find(name, patience) : std::nullopt) {
         here.push_back({at, std::move(*location)});
       } else {
-        elsewhere.push_back(at);
-        hashes.push_back(name.hash);
+        seek_elsewhere(at, name);
       }
     }
     return hashes;
@@ -204,27 +223,46 @@ void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
 
 uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
   for (CacheGet& item : items) item.loaded = false;
-  const auto load = [&](Batch& batch, std::span<const OwnValue> values) {
+  const std::vector<std::string_view> keys = keys_of(items);
+  const auto has_missed = [&](size_t at) { return !items[at].size; };
+  const auto load = [&](Batch& batch, std::span<const OwnValue> values, LoadWaits waits) {
     std::vector<CacheGet*> own;
-    for (const OwnValue& value : values) own.push_back(&items[value.at]);
-    load_values(host, batch.view, options_, batch.names, own);
+    for (const OwnValue& value : values) {
+      if (has_missed(value.at)) own.push_back(&items[value.at]);
+    }
+    load_values(host, batch.view, waits, batch.names, own);
   };
+  Instant own_until{};
   const auto load_own = [&](Batch& batch) {
     take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
-    load(batch, batch.here);
+    LoadWaits waits(options_);
+    // That leaves time for a copy on another device.
+    if (batch.lines.in_pool().count() > 1)
+      waits.timeout = std::max(waits.timeout / 2, batch.lines.patience());
+    load(batch, batch.here, waits);
+    own_until = Instant::clock::now() + (options_.timeout - waits.timeout);
   };
   uint64_t fetched = 0;
-  const auto load_others = [&](Batch& batch) {
-    const std::vector<Sought> found = batch.ask_holders(Errand::kGet, items);
+  const auto fetch = [&](Batch& batch) {
+    std::vector<Sought> found = batch.ask_holders(Errand::kGet, items);
     for (size_t at = 0; const Sought& key : found) {
       CacheGet& item = items[batch.elsewhere[at++]];
       item.loaded = key.finding == Finding::kEnclosed;
       if (item.loaded) ++fetched;
       if (key.finding >= Finding::kThere) item.size = key.size;
     }
-    load(batch, batch.arrivals(found));
+    return found;
   };
-  take_back(items.subspan(in_batches(host, keys_of(items), Aim::kFind, load_others, load_own)));
+  const auto load_others = [&](Batch& batch) {
+    load(batch, batch.arrivals(fetch(batch)), LoadWaits(options_));
+    if (std::ranges::none_of(batch.here, has_missed, &OwnValue::at)) return;
+    Batch failed(batch, keys, has_missed);
+    batch.lines.wait();
+    fetch(failed);
+    const Duration left = own_until - Instant::clock::now();
+    if (left > 0s && !host.interrupted()()) load(batch, batch.here, {left, Duration::max()});
+  };
+  take_back(items.subspan(in_batches(host, keys, Aim::kFind, load_others, load_own)));
   return fetched;
 }
 
@@ -251,15 +289,23 @@ std::vector<std::optional<uint64_t>> SharedSpace::find_once(HostAccess& host, Ke
       sizes[at] = location.size;
     }
   };
+  const auto find_others = [&](Batch& batch) {
+    std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
+    for (size_t at = 0; at < found.size(); ++at) {
+      if (found[at].finding == Finding::kThere) sizes[batch.elsewhere[at]] = found[at].size;
+    }
+    return found;
+  };
   const auto finish = [&](Batch& batch) {
     // The wait for the epoch may have outlasted a stall.
     if (own.size() < batch.here.size() && batch.lines.prompt() == batch.lines.in_pool()) find_own(batch);
     count_as_found(batch, own);
-    const std::vector<Sought> found = batch.ask_holders(use ? Errand::kTouch : Errand::kFind);
-    for (size_t at = 0; at < found.size(); ++at) {
-      if (found[at].finding == Finding::kThere) sizes[batch.elsewhere[at]] = found[at].size;
-    }
-    count_as_found(batch, loadable(batch, batch.arrivals(found)));
+    count_as_found(batch, loadable(batch, batch.arrivals(find_others(batch))));
+    const auto has_missed = [&](size_t at) { return !sizes[at]; };
+    if (std::ranges::none_of(batch.here, has_missed, &OwnValue::at)) return;
+    Batch failed(batch, keys, has_missed);
+    batch.lines.wait();
+    find_others(failed);
   };
   in_batches(host, keys, Aim::kFind, finish, find_own);
   return sizes;
