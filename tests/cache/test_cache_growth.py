@@ -1,5 +1,6 @@
 """A cache gets the room that is there for it, where it wants it."""
 
+import contextlib
 import os
 import threading
 import time
@@ -7,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import BLOCK, wait_until
 from keepers import keeper_paused
-from sharing import start_members
+from sharing import start_members, start_sharing
+from wiretap import Wiretap
 
 PAGE = bytes(BLOCK)
 
@@ -66,3 +68,18 @@ def test_a_large_set_waits_for_as_long_as_blocks_keep_coming(configure, open_cac
             claims.pop().release()
             time.sleep(0.2)
         assert stored.result()
+
+
+def test_a_tiny_timeout_cuts_no_claim_short(configure, open_cache):
+    """After a claim that timed out, the keeper would make none for anybody's set until its next tick."""
+    cluster = configure(hosts=1, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        patient = open_cache(start_sharing(cluster))
+        hasty = open_cache(cluster, timeout=tap.delay)
+
+        def has_grown():
+            hasty.set("key", b"value")
+            return (stats := patient.stats()) and stats.claimed_bytes > 0
+
+        with tap.condition("slow", "worker"):
+            wait_until(has_grown)

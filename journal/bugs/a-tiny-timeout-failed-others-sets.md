@@ -1,0 +1,9 @@
+# One user's tiny timeout made other users' sets fail
+
+- **Found by** a model that read the keeper.
+- **How it showed.** With a round trip of 10 ms, beside a process with a timeout of 15 ms, 6 of 12 sets with the default timeout failed. With no added delay and a timeout of 1 ms, the 12 took 2.9 s instead of 0.3 s.
+- **Cause.** A claim lasted half the asking user's timeout. After one times out, the keeper makes none for anybody until its next tick, when the hasty user could come first again.
+- **Fix.** A claim gets at least 0.5 s, as under the default timeout.
+- **Cost.** When no device answers, the first set with a short timeout fails after all of it instead of half.
+- **What is left.** A set that times out on the keeper makes the other caches of its own process fail their sets until the keeper has greeted it again. Before the fix, that cost 1 set of 12.
+- **Test.** `test_a_tiny_timeout_cuts_no_claim_short`.
