@@ -571,6 +571,18 @@ def test_sglang_is_not_told_of_the_stage_of_a_server_with_other_mamba_states(mak
     assert [first.batch_exists_v2([key], last, about_stage(1)).kv_hit_pages for key in "ab"] == [1, 0]
 
 
+def test_sglang_is_told_of_the_stage_of_its_own_context_parallel_rank(make_storage):
+    def stage(number, rank):
+        pool = HostPool()
+        pool.dcp_rank, pool.dcp_size = rank, 2
+        return make_storage(pool, is_mla_model=True, interface_v1=1, pp_rank=number, pp_size=2)
+
+    for rank, key in enumerate("ab"):
+        assert all(stage(1, rank).batch_set_v1([key], range(4)))
+    told = [[stage(0, rank).batch_exists([key], about_stage(1)) for key in "ab"] for rank in range(2)]
+    assert told == [[1, 0], [0, 1]]
+
+
 def test_sglang_still_prefetches_where_a_stage_has_another_hosts_private_cache(make_storage, monkeypatch):
     arguments = SimpleNamespace(get_server_args=lambda: SimpleNamespace(nnodes=2))
     monkeypatch.setitem(sys.modules, "sglang.srt.runtime_context", arguments)

@@ -237,7 +237,8 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self._kinds[name] = name + str(getattr(pool, "temporal_dtype", ""))
         if name == _KV:
             partition = os.environ.get("SGLANG_PP_LAYER_PARTITION")
-            self._pipeline = digest(sorted(types), describe(pool, "layout", "page_size"), partition)
+            shape = describe(pool, "layout", "page_size", "dcp_rank", "dcp_size")
+            self._pipeline = digest(sorted(types), shape, partition)
 
     def _announce_stage(self) -> None:
         if self._stage:
