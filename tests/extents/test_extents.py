@@ -572,3 +572,11 @@ def test_a_partial_release_does_not_wait_for_later_reads(cluster):
         finally:
             over.set()
     assert [each.result() for each in reading] == [None] * 8
+
+
+def test_an_add_blames_the_device_that_is_down_and_not_a_removed_one(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("device", "remove", 0)
+    cluster.devices[1].kill()
+    done = cluster.tenure("extent", "add", "--head", 0, "--tag", "t", "--size", "2MiB", check=False)
+    assert done.returncode == 1 and "device 1" in done.stderr
