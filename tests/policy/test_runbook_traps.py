@@ -131,3 +131,21 @@ def test_a_manager_is_ready_again_once_its_disk_is_back(configure, tmp_path):
     wait_until(lambda: "cannot save the policy" in health(cluster))
     (tmp_path / "away").rename(volume)
     wait_until(lambda: "cannot save the policy" not in health(cluster))
+
+
+def test_a_rotation_does_not_say_to_start_a_manager_that_runs(start_rack):
+    rack = start_rack(hosts=1, devices=2, managers=3)
+    for name in "m1", "m2":
+        rack.daemons[name].stop()
+        file = rack.top / name / "cluster.toml"
+        whole = file.read_text()
+        file.write_text(whole[: whole.rindex("[[device]]")] + whole[whole.index("[[manager]]") :])
+        rack.start(name)
+    rack.renew("d1")
+
+    def advice():
+        return rack.tenure("keys", "rotate", check=False).stderr
+
+    wait_until(
+        lambda: "ready. Running, but not ready for it: tenure-manager@1, tenure-manager@2." in advice()
+    )

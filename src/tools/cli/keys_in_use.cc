@@ -174,27 +174,38 @@ class Inquiry {
     for (unsigned index = 0; index < managers && at_work.count() < managers; ++index) {
       if ((stage_ == Stage::kNone || restarts.contains({Kind::kManager, index})) &&
           ManagerSet(ready).reset(index).count() < needed_to_read(managers)) {
-        return "A manager that restarts could not catch up. " + ask_for_all_but(at_work, managers);
+        return "A manager that restarts could not catch up. " + ask_for_all_but(at_work, at_work, managers);
       }
     }
     for (const auto& [index, device] : devices_) {
       const bool lacks_managers = device.ready_managers().count() < needed_to_read(managers);
       if (lacks_managers && (!device.serves() || restarts.contains({Kind::kDevice, index}))) {
         return fmt::format("Device {} cannot serve after a restart until enough managers are ready. {}",
-                           index, ask_for_all_but(device.ready_managers(), managers));
+                           index, ask_for_all_but(device.ready_managers(), at_work, managers));
       }
       if (!device.serves()) return fmt::format("Device {} does not serve yet. See `tenure health`.", index);
     }
     return "";
   }
 
-  static std::string ask_for_all_but(ManagerSet present, unsigned managers) {
-    std::vector<std::string> units;
+  static std::string ask_for_all_but(ManagerSet present, ManagerSet at_work, unsigned managers) {
+    std::vector<std::string> stopped;
+    std::vector<std::string> running;
     for (unsigned index = 0; index < managers; ++index) {
-      if (!present[index]) units.push_back(fmt::format("tenure-manager@{}", index));
+      if (!present[index])
+        (at_work[index] ? running : stopped).push_back(fmt::format("tenure-manager@{}", index));
     }
-    return fmt::format("Start {}, or a replacement, with the keys that this folder now has for it.",
-                       fmt::join(units, ", "));
+    std::vector<std::string> advice;
+    if (!stopped.empty()) {
+      advice.push_back(
+          fmt::format("Start {}, or a replacement, with the keys that this folder now has for it.",
+                      fmt::join(stopped, ", ")));
+    }
+    if (!running.empty()) {
+      advice.push_back(
+          fmt::format("Running, but not ready for it: {}. See `tenure health`.", fmt::join(running, ", ")));
+    }
+    return fmt::to_string(fmt::join(advice, " "));
   }
 
   // A device whose memory file has been removed would lose claims, as would an agent without its workers'
