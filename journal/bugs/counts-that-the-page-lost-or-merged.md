@@ -20,3 +20,12 @@ It lost what it had counted since it was last asked. It now copies each of the h
 - **Not chosen.** Sending the counts every second, which would still lose the last ones.
 - **Guessed wrong.** That this would put a table of names on the path of every get. Each namespace keeps pointers to its counts.
 - **Tests.** The four with `killed` in their names.
+
+## A worker killed after its agent's restart
+
+Found by a model that tested the fix above: 0 of 100 misses were counted if no scrape came between the restart and the kill.
+
+- **Cause.** A new agent counts an inherited worker from its first answer, and here that was its last.
+- **Fix.** It counts from what the shared memory holds when the worker joins again.
+- **Cost.** A count that found no place in that memory is taken from the worker's start, once. What a worker does while it has no agent is still in no total.
+- **Tests.** `test_a_restarted_agent_counts_a_worker_that_is_killed_before_any_scrape` in `tests/agent/test_agent.py`, and `Activity.CountsAnInheritedWorkerFromWhenItFirstJoins`.

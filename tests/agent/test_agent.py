@@ -13,7 +13,8 @@ import time
 import pytest
 
 from harness import TENURE, run, wait_until
-from monitoring import address, get, scatter
+from monitoring import address, get, scatter, wait_ready
+from values import spawn_user
 
 import tenure  # isort: skip
 
@@ -280,3 +281,21 @@ def test_blocks_come_back_with_no_manager_while_every_host_keeps_rebooting(confi
 
     wait_until(reboot_all, timeout=10)
     cluster.audit()
+
+
+@pytest.mark.release_only
+def test_a_restarted_agent_counts_a_worker_that_is_killed_before_any_scrape(configure):
+    cluster = configure().start()
+    user = spawn_user(cluster)
+    wait_until(lambda: user.execute("result = cache.set('key', b'value')"))
+    user.execute("cache.get('before')")
+    cluster.agents[0].restart()
+    wait_ready(address(cluster, "host"))
+    wait_until(lambda: all("answer" in worker for worker in query(cluster, "ping")["workers"]))
+    user.execute("cache.get('after')")
+    user.kill()
+
+    def misses():
+        return sum(space["miss"] for space in query(cluster, "metrics")["totals"]["cache"].values())
+
+    assert wait_until(misses) == 1

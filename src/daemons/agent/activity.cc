@@ -65,6 +65,13 @@ void Activity::file_counts(Instant now) {
   std::erase_if(names_, [this](const auto& name) { return !spaces_.contains(name.second); });
 }
 
+void Activity::add_first(Use use, const Json& answer, Instant now) {
+  const auto seen = seen_.find(use);
+  if (seen == seen_.end() || !seen->second.inherited) return;
+  take(seen->second, answer);
+  file_counts(now);
+}
+
 void Activity::add_last(Use use, const Json& answer, Instant now) {
   take(seen_[use], answer);
   file_counts(now);

@@ -21,11 +21,13 @@ struct CacheCount {
 
 class Activity {
  public:
-  // What the members of `state` have done until their first answers is left out: an earlier agent counted it.
+  // What the members of `state` have done until they are first heard is left out: an earlier agent had it.
   explicit Activity(const State& state);
 
   // Takes the members' answers on the topic "metrics". One that makes no sense counts for nothing.
   void add(const std::map<Use, const Json*>& answers, const State& state, Instant now);
+  // Takes that of one who has just joined, so that all it does from now on counts, asked or not.
+  void add_first(Use use, const Json& answer, Instant now);
   // Takes that of one who is leaving, and may have stopped being a member a moment ago.
   void add_last(Use use, const Json& answer, Instant now);
   Json totals() const;

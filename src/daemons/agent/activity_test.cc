@@ -49,6 +49,13 @@ TEST(Activity, LeavesOutWhatAnEarlierAgentCounted) {
   EXPECT_EQ(totals_after(activity, 1, {misses(101)})["cache"]["a:b"]["miss"], 1);
 }
 
+TEST(Activity, CountsAnInheritedWorkerFromWhenItFirstJoins) {
+  Activity activity(with_members(1, 1));
+  for (const int count : {100, 102}) activity.add_first(Use{1}, Json::parse(misses(count)), {});
+  activity.add_last(Use{1}, Json::parse(misses(105)), {});
+  EXPECT_EQ(activity.totals()["cache"]["a:b"]["miss"], 5);
+}
+
 TEST(Activity, NamesTheKeepersEvictionsAlsoAfterTheUserHasLeft) {
   Activity activity({});
   totals_after(activity, 1, {R"({"counts": {"cache:full:7:": 1}})", R"({"counts": {"cache:miss:7:a": 0}})"});

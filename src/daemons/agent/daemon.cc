@@ -345,6 +345,7 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   } else if (letter.type == "counts") {
     activity_.add_last(peer.use, fields.at("answer"), loop_.now());
   } else if (letter.type == "count_file" && peer.joined && letter.passed) {
+    activity_.add_first(peer.use, read_counts(letter.passed), loop_.now());
     count_files_[peer.use] = std::move(letter.passed);
   } else if (letter.type == "query" && !peer.query.running()) {
     const auto& topic = fields.at("topic").get_ref<const std::string&>();
