@@ -1,5 +1,6 @@
 #include "core/protocol/grace.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/protocol/sweep.h"
@@ -89,6 +90,22 @@ TEST(Grace, BeginsWhenAManagerFollowsThoughTheServerRestartedWithItsAddressLongB
   ASSERT_EQ(rig.manager.store(rig.layout.header.start + DeviceFile::kDialledOffset, 3), Status::kOk);
   EXPECT_LE(rig.record(0).grace_until, kStart + 100s + kGrace);
   EXPECT_GT(rig.record(0).grace_until, kStart + 100s + kGrace - 17ms);
+}
+
+// A known issue. A beat does not say at which address it reached the server.
+TEST(Grace, ExpectedToFailGoesToNoHostThatFollowedBeforeTheManagers) {
+  Rig rig({.server = ServerName{1}});
+  rig.answer_start();
+  const Identity follower = rig.attach(0).identity();
+  rig.options.server = ServerName{3};
+  rig.device.reset();
+  rig.device.emplace(rig.options, kStart + 1s);
+  const Address beat = rig.layout.heads.at(0) + offsetof(HeadRecord, beat);
+  ASSERT_EQ(rig.connect(follower).at(kStart + 2s).store(beat, 1), Status::kOk);
+  rig.open(kStart + 3s);
+  ASSERT_EQ(rig.record(0).grace_until, DeviceTime());
+  ASSERT_EQ(rig.manager.store(rig.layout.header.start + DeviceFile::kDialledOffset, 3), Status::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.record(0).grace_until, DeviceTime()), "");
 }
 
 TEST(StandIn, LoadsNoHintWhileTheDeviceWaitsForThePolicy) {
