@@ -14,9 +14,9 @@ constexpr Duration kLongestFailure = 30s;
 constexpr Duration kRoomComesWithin = 1s;
 constexpr Duration kShareComesWithin = 3s;
 constexpr Duration kLookAgainAfter = 20ms;
-constexpr uint64_t kWideWay = 256;        // one block in so many
-constexpr uint64_t kPartWhileItPays = 8;  // of what is left
-constexpr uint64_t kWidenAfter = 8;       // times as much has been passed on
+constexpr uint64_t kWideWay = 256;   // one block in so many
+constexpr uint64_t kSmallPart = 8;   // of what is left
+constexpr uint64_t kWidenAfter = 8;  // times as much has been passed on
 
 }  // namespace
 
@@ -235,10 +235,11 @@ void Will::make_way() {
     coldest.push_back(std::move(block));
   }
   std::ranges::sort(coldest, {}, &Block::used);
-  // Slowly, unless there is no room for much of the rest in any case.
+  // Slowly, since what the last step frees beyond the need is dropped in vain.
   const bool has_paid = std::exchange(taken_by_last_way_, bytes_in_free_room_) < bytes_in_free_room_;
-  const uint64_t most = coldest.size() * kBlockBytes / (has_paid ? kPartWhileItPays : 2);
-  const uint64_t step = std::max(std::min(demands_ ? 2 * way_ : way_ / 2, most), kBlockBytes);
+  const uint64_t left = coldest.size() * kBlockBytes;
+  const uint64_t growth = std::max(way_ / 2, demands_ ? std::min(2 * way_, left / kSmallPart) : 0);
+  const uint64_t step = std::max(std::min(growth, left / (has_paid ? kSmallPart : 2)), kBlockBytes);
   const uint64_t wanted = is_time_to_widen() ? wide_way_ - way_ : step;
   coldest.resize(std::min(coldest.size(), wanted / kBlockBytes));
   for (const Block& block : coldest) {

@@ -165,6 +165,7 @@ enum class Trouble : uint8_t {
   kNone,
   kFaults,       // the heir falls silent now and then, and a third of the blocks are away for a while
   kHalfDrained,  // every other block lies on a drained device, and is no room for the heir
+  kClaims,       // another host takes the first third of the blocks that come free
   kRivals,       // take each block that comes free, and yield half of the pool on demand
   kHoarders,     // do the same, and yield nothing
 };
@@ -188,10 +189,11 @@ Survival drain_full_pool(uint64_t size, BlockCount blocks, Trouble trouble = Tro
       ++pieces[block];
     }
   }
+  int64_t claimed = trouble == Trouble::kClaims ? static_cast<int64_t>(blocks / 3) : 0;
   drain.on_leaving = [&](EntryRef value) {
     for (const ValuePiece piece : values.at(raw(value.id()) - 1).pieces) {
       const bool is_room = trouble != Trouble::kHalfDrained || raw(piece.block()) % 2 == 0;
-      heir.supply.most_granted += --pieces[piece.block()] == 0 && is_room ? 1 : 0;
+      heir.supply.most_granted += --pieces[piece.block()] == 0 && is_room && --claimed < 0 ? 1 : 0;
     }
   };
   if (trouble >= Trouble::kRivals) drain.on_leaving = [](EntryRef /*value*/) {};
@@ -249,10 +251,19 @@ TEST(Will, KeepsTheHotValuesThoughOthersTakeEveryBlockThatItFrees) {
 }
 
 TEST(Will, FillsTheRoomThoughHalfOfItsBlocksAreNone) {
-  for (const uint64_t size : {kUnit, 2 * kUnit, 4 * kUnit, 8 * kUnit})
+  for (const uint64_t size : {kUnit, 2 * kUnit, 4 * kUnit, 8 * kUnit}) {
     EXPECT_LE(drain_full_pool(size, 192, Trouble::kHalfDrained).lost_bytes,
               96 * kBlockBytes + most_lost(size))
         << size;
+  }
+}
+
+TEST(Will, DropsAtMostHalfAsMuchAgainAsAnotherHostClaims) {
+  for (BlockCount blocks = 96; blocks <= 288; blocks += 24) {
+    EXPECT_LE(drain_full_pool(4 * kUnit, blocks, Trouble::kClaims).lost_bytes,
+              blocks / 2 * kBlockBytes + most_lost(4 * kUnit))
+        << blocks;
+  }
 }
 
 TEST(Will, EndsThoughOthersKeepEveryBlockThatItFrees) {
