@@ -257,14 +257,20 @@ def test_a_namespace_too_many_with_a_capacity_is_refused_and_stops_no_other(one_
     open_cache(one_cluster)  # which ends the keeper afterwards
 
 
-def test_a_host_whose_socket_has_moved_has_only_its_new_keeper(configure, open_cache):
-    cluster = configure(hosts=1).start()
+@pytest.mark.parametrize("reused", [False, True])
+def test_a_host_whose_socket_has_moved_has_only_its_new_keeper(configure, open_cache, reused):
+    cluster = configure(hosts=2).start()
     with Cache(cluster.dir, 0, timeout=PATIENT) as first:
         assert first.set("key", b"old")
         former = first.stats().keeper_pid
     try:
         cluster.agents[0].stop()
         cluster.set_config("host", 0, socket=str(cluster.runtime / "moved.sock"))
+        if reused:
+            cluster.agents[1].stop()
+            cluster.set_config("host", 1, socket=str(cluster.runtime / "host-0.sock"))
+            cluster.agents[1].start()
+            cluster.connect(1)
         cluster.agents[0].start()
         wait_until((cluster.runtime / "moved.sock").exists)
         assert open_cache(cluster).set("key", b"new")

@@ -387,7 +387,10 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
 // deletes.
 void Daemon::end_former_cache() {
   const std::filesystem::path former = folder_.note_cache_socket(socket_);
-  if (!former.empty() && former != socket_ && !is_listened_at(former))
+  if (std::error_code gone; former.empty() || former == socket_ || equivalent(former, socket_, gone)) return;
+  // Unless this host's last keeper lives on, the cache there may be another head's by now.
+  const auto is_keeper = [](const auto& entry) { return entry.second.name == kCacheKeeperName; };
+  if (std::ranges::count_if(agent_.state().members, is_keeper) > 1 || !is_listened_at(former))
     end_cache_at(former, "the host's socket has moved");
 }
 
