@@ -4,12 +4,13 @@ import contextlib
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faults import paused
+from faults import paused, when_granted
 from harness import BLOCK, TENURE, native_env, wait_until, watch
-from keepers import LARGE, READERS, freeze, index_of, keeper_paused
+from keepers import LARGE, READERS, freeze, index_of, keeper_paused, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members
 from values import MIB, spawn_user, value_of
 
@@ -176,3 +177,24 @@ def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open
     with moving.claim(8, wait=True, timeout=30):
         old.release()
         assert dropped() == 16 - other.stats().values == 8
+
+
+def test_a_drain_that_begins_between_two_keepers_reports_no_earlier_drains_losses(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2, size="64MiB")
+    cache = open_cache(cluster)
+    keys = [str(number) for number in range(24)]
+    assert all(cache.set(key, bytes(BLOCK)) for key in keys)
+    assert cluster.json("device", "drain", 0)["cache"]["dropped_without_room"] > 0
+    cluster.tenure("device", "add", "--size", "64MiB", check=False)
+    cluster.device_daemon(2).start()
+    cluster.wait_attached()
+    claim = when_granted(cluster.connect(0).claim)  # on the added device, since the other is full
+    stop_keeper(cache)()
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(cluster.json, "device", "drain", 2, "--wait", "120s")
+        wait_until(lambda: cluster.status()["devices"][2]["state"] == "draining")
+        time.sleep(1)  # in which the command notes the counts
+        assert wait_until(open_cache(cluster).stats)
+        time.sleep(1)  # and the next keeper shows its own
+        claim.release()
+        assert drain.result()["cache"]["dropped_without_room"] == 0

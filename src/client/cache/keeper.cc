@@ -157,7 +157,7 @@ class Keeper {
     }
     const bool shares = lender_.has_started();
     lender_.stop();
-    upkeep_.departure().suspend();
+    upkeep_.suspend();
     index_->header().can_share = 0;
     store_.close();
     if (!removed && shares) write_sharing_file(record_epochs(*index_, store_));

@@ -205,6 +205,11 @@ void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_sha
   reporter_.change([&](DrainReport& report) { report.by_devices.*cause += count; });
 }
 
+void Relocation::suspend() {
+  if (waiting_.empty() && frozen_.empty() && !copying_.valid())
+    reporter_.change([](DrainReport& report) { report.by_devices = {}; });
+}
+
 // A request does not say why it is made. A drain has made the pool smaller, so it is to blame unless the
 // devices show otherwise.
 void Relocation::note_shortage(std::span<const BlockId> given_up) {

@@ -23,6 +23,9 @@ class Relocation {
   bool step();
   // To be called before the cache gives up these blocks for others' claims.
   void note_shortage(std::span<const BlockId> given_up);
+  // The keeper ends. A later drain's command may find no count to start from, so only a drain that is under
+  // way leaves its count to the next keeper.
+  void suspend();
 
  private:
   struct Move {
