@@ -188,7 +188,7 @@ def test_a_drain_that_begins_between_two_keepers_reports_no_earlier_drains_losse
     cluster.tenure("device", "add", "--size", "64MiB", check=False)
     cluster.device_daemon(2).start()
     cluster.wait_attached()
-    claim = when_granted(cluster.connect(0).claim)  # on the added device, since the other is full
+    claim = when_granted(cluster.connect(0).claim, 1)  # on the added device, since the other is full
     stop_keeper(cache)()
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.json, "device", "drain", 2, "--wait", "120s")
