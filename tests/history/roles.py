@@ -161,7 +161,10 @@ def cache(tape, options, phases):
 def status(options):
     argv = [options.tenure, "status", "--json", "--dir", options.dir]
     env = {key: value for key, value in os.environ.items() if key != "LD_PRELOAD"}
-    answer = json.loads(subprocess.run(argv, capture_output=True, check=True, env=env).stdout)
+    done = subprocess.run(argv, capture_output=True, check=False, env=env)
+    if not done.stdout:  # what it prints while no device serves must be true too
+        done.check_returncode()
+    answer = json.loads(done.stdout)
     # The checks ask what the devices that answered have on record, and these states only add a doubt to that.
     on_record = {"stalled": "live", "fencing": "fenced", "banning": "banned"}
     for host in answer["hosts"]:

@@ -187,7 +187,7 @@ class Stage:
 
     def status(self):
         done = self.command("status", "--json")
-        return json.loads(done.stdout) if done.returncode == 0 else None
+        return json.loads(done.stdout) if done.stdout else None
 
     def await_status(self):
         """Returns once the operator has recorded one that began after this call."""

@@ -220,8 +220,12 @@ def rotate_keys(turn):
 
 
 def try_old_keys(turn, old_host, old_admin):
+    def old_status():
+        done = run(TENURE, "status", "--dir", old_admin, check=False)
+        return 0 if done.stdout else done.returncode  # it fails too if a waiting device lets it in
+
     stage, outcast = turn.stage, old_host.boot("outcast")
-    stage.tape.call("old_status", lambda: run(TENURE, "status", "--dir", old_admin, check=False).returncode)
+    stage.tape.call("old_status", old_status)
     wait_until(lambda: outcast.has_noted("knock"), 120, "the old machine tries again")
     turn.linger(1, 2)
     outcast.stop()
