@@ -51,7 +51,7 @@ def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
     assert open_cache(cluster).set("kept", b"value") and open_cache(cluster, 1, shared=True).clear()
     assert holder.set("later", b"value")
     worker = cluster.connect(0)
-    wait_until(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK))
+    wait_until(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK), timeout=10)
     assert holder.get("later") == b"value"
 
 
