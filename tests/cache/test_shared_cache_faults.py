@@ -376,7 +376,8 @@ def test_an_idle_namespace_outlives_the_device_that_it_began_on(configure, open_
     cluster.tenure("device", "add", "--size", "1GiB", check=False)
     cluster.device_daemon(1).start()
     wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
-    wait_until(lambda: any(line.get("area") == "clear-epochs" for line in cluster.log("--device", 1)))
+    told = ("cas", "clear-epochs")  # a keeper also loads epochs, to hear of clears
+    wait_until(lambda: any((line["op"], line.get("area")) == told for line in cluster.log("--device", 1)))
     cluster.tenure("device", "drain", 0)
     cluster.tenure("device", "remove", 0)
     wait_until(lambda: holder.get("key") == b"value")
