@@ -1,7 +1,7 @@
 # Changed checks after 0.5.0
 
 A model that wrote none of them reviewed the changes to existing checks from `5c55d99c` to `2e2bd785`. A longer wait, a retry, a filter or an excuse counts as looser.
-Runs used the release build, several at a time on three crowded cores. A row that names no commit is of `5c55d99c`. [A second review](#the-second-review) covers later changes.
+Runs used the release build, several at a time on three crowded cores. A row that names no commit is of `5c55d99c`. [A second review](#the-second-review) and [a third](#the-third-review) cover later changes.
 
 ## Still looser
 
@@ -87,11 +87,9 @@ Another model that wrote none of them reviewed `61962592`, `a09908d9`, and `a753
 | The other C++ expected failures that became tests | The same scenes, or stricter. A removed device that stays out of reach is still an expected failure | Reading |
 | `0403dd2d`, `53b22394`, `5c072ffb`, `bcb4cf06`, `437594a1` | Stricter | Reading |
 
-**Not yet reviewed.** Histories take the devices that a status leaves out from `left_out`, so its totals are no longer judged while a device waits for the managers. Long seed 64 had broken two rules on such a status, which now omits that device by design.
-
 ## Put back later
 
-The model that wrote these ran each new Python test five times under seeded stalls. No other has reviewed them yet.
+The model that wrote these ran each new Python test five times under seeded stalls. The third review covers all but the first.
 
 | Check | Now |
 |---|---|
@@ -103,3 +101,50 @@ The model that wrote these ran each new Python test five times under seeded stal
 | `c472daf6`: a new keeper's first get was not counted | It has the same bound, on the asker's own links |
 | `40b697fd`: both holders listened | Another test has one that does not, beside a claim that waits, and neither may lose a block |
 | `22ca9cdf`: promise 2's test retried the last blocks | With no manager it makes one last try, with no wait. With one it still has promise 9's 10 s, because of [an open bug](bugs/shares-outlast-their-rivals.md) that has its own expected failure. The first try sufficed there in 24 of 24 runs |
+
+## The third review
+
+A model that wrote none of them reviewed `ed6fb1c5`, and `8723b602` to `3cd946c9`. "Before" is the release build of `8723b602`. No C++ test and no long test was run.
+
+### Still looser
+
+| Check | What it could hide | Why | Judged by |
+|---|---|---|---|
+| `d245bded`: a full pool's simulated drain may lose 8 blocks and 3 values, and not none | A needless loss below that bound, which was fitted to the seeded results | Heirs no longer hold values off the devices. The counts must be true, and the hottest tenth must stay | Reading |
+| `89a867c6`: three such drains on processes lose their coldest value | Nothing else. But a drain that is called off used to keep that value too | The same | Running: the case that counts fails before, as do the three that replace two expected failures |
+| `db77d1f7`: the wipe after another host's clear has 10 s. The expected failure had 3 | A wipe that is seconds late | A keeper looks every 2 s, and then has 1 s, so 3 leaves no slack | Running: it fails before |
+| `ed6fb1c5`: histories judge no totals of a status that leaves out a waiting device | Wrong figures of the other devices meanwhile, or a serving device that is left out | Those totals omit the device by design, and long seed 64 had broken two rules on them. Such a status's bans are now judged | Reading |
+| `a70ae776`: a restarted agent's grace is at least its excuse, not equal to it | A grace that grows too much | A stopping agent lengthens it. The test has no upper bound, and could have one | Reading |
+| `bd55f038`: quiet tests have eight cores, not four | A limit that is missed on four | No limit changed | Reading |
+
+### Put back
+
+The reviewer wrote these, and no other model has read them.
+
+| Check | Judged by |
+|---|---|
+| Since `4a5f2b21`, status exits with 1 while no device serves. Histories then dropped its output, and would have taken a waiting device's answer to an old key for a refusal. They now go by the output | Running: the two short histories of copies and of managers that forget pass. No bug was planted |
+| `db77d1f7` gave the wipe 30 s. It has 10 | Running: 5 of 5 under stalls |
+| `test_an_idle_namespace_outlives_the_device_that_it_began_on` went on after any access to the new device's epochs, and since `4257e514` keepers load them. It waits for a change | Running: 5 of 5 under stalls |
+
+### As strict, or stricter
+
+| Change | Verdict | Judged by |
+|---|---|---|
+| `77167b88`: waits go by the output of status, not its exit code | As strict: the output comes when 0 used to. `Cluster.status` still demands 0 if a device serves | Reading |
+| `24d816d6`: the backlog's tests have a manager that runs | As strict. The case with none has its own test, with 6 s in place of 31 | Reading |
+| `5fe27964`: an asker changes exactly one hint, its keeper's declaration, which the test awaits first | As strict | Running: 10 of 10 under stalls. The old bug was not put back |
+| `1e219e02`: the ledger's own count | Stricter. With two leavers too low a count still passes | Running: the exact cases passed 24 of 24 under stalls |
+| `f8e34979`: the other rows of "Put back later" | Stricter | Running the Python tests under stalls |
+| `0c294c00`: a set makes the blank device's epoch | As strict: the epoch must still be made, and the value outlive it | Reading |
+| `f2d03cca`: an excuse ends at `excuse_from()` | As exact. That is the product's function, but another test holds it within 17 ms of the old value | Reading |
+| `56e2145a`: a former member is shut out once the manager has seen the edit | It shows the fix. The expected failure's scene, with an edit that may precede the manager's first look, is gone | Running under stalls |
+| `911a4b4d`, `998abc97`, `470750bb`: more cases, and expected failures that became tests | Stricter | Running: a case of each fails before |
+| `b2f92340`, `4a5f2b21`; `26d3dd8f`, `66af8039`, `83eafcad` and other fixtures | Stricter; the same | Reading |
+
+### Failures by chance
+
+The new tests on processes were read for races, and run under seeded stalls, all but that of `733282b1`. Forty cases also passed under ThreadSanitizer on two cores. Two faults showed, both the product's, so their tests were left as they are.
+
+- **A full pool's drain dropped more values while its own releases were held up.** Of 32, it dropped 1 with the leaver's link held for 0.5 s, 2 with 1.5 s and 3 with 5 s. `83eafcad` fixes that, with a test.
+- **A drain could end with no counts just after its keeper's restart.** The scene of `test_a_keeper_that_restarts_in_its_drain_counts_on` showed it in 2 of 40 stalled runs. No value was lost, and the same command had the counts 2 s later. `DrainReporter` sent the inherited report only at its first tick, by when the last block could be gone. With a wait for that report, none of 60 runs showed it.
