@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from fixtures import PATIENT
-from harness import wait_until
+from harness import run, wait_until
 from monitoring import problems
 from tenure.cache import Cache
 
@@ -144,3 +144,42 @@ def test_the_end_of_a_membership_reaches_a_device_that_keeps_its_old_file(pair):
     wait_until(lambda: opens(pair, 1) is None)
     edit(pair, True, "m0")
     wait_until(lambda: opens(pair, 1))
+
+
+HANGING_SYNCS = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+  while (access(HUNG, F_OK) == 0) usleep(10000);
+  return syscall(SYS_fsync, file);
+}
+"""
+
+
+@pytest.mark.release_only
+def test_a_device_follows_its_file_while_its_disk_hangs(pair, tmp_path):
+    hung, disk = tmp_path / "hung", tmp_path / "disk.so"
+    run("cc", "-shared", "-fPIC", f'-DHUNG="{hung}"', "-xc", "-", "-o", disk, input=HANGING_SYNCS)
+    pair.daemons["d0"].argv[:0] = ["env", f"LD_PRELOAD={disk}"]
+    pair.daemons["d0"].restart()
+    wait_until(lambda: opens(pair, 1))
+    hung.touch()
+    edit(pair, False, "d0")
+    wait_saved(pair, "m0", "policy.json", False)
+    edit(pair, True, "d0")
+    wait_saved(pair, "m0", "policy.json", True)
+    edit(pair, False, "d0")
+    wait_until(lambda: opens(pair, 1) is None)
+    hung.unlink()
+    wait_saved(pair, "d0", "members.json", False)
+
+
+def test_an_end_binds_though_the_manager_that_gets_it_never_knew_the_host(pair):
+    text = (pair.admin / "cluster.toml").read_text()
+    edit(pair, True, "m0")
+    wait_saved(pair, "m0", "members.json", True)
+    (pair.top / "m0/cluster.toml").write_text(text[: text.rindex("[[host]]")])
+    (saved,) = (pair.top / "m0").rglob("members.json")
+    wait_until(lambda: len(json.loads(saved.read_text())["members"]) == 1)
+    edit(pair, False, "m0")
+    wait_until(lambda: opens(pair, 1) is None)

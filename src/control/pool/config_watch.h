@@ -25,7 +25,11 @@ class ConfigWatch {
         merge_(std::move(members.merge)),
         last_(std::move(config)),
         disk_(loop) {
-    if (merge_) merge_(members_.emplace(members.disk).follow(last_));
+    if (merge_) {
+      saved_.emplace(members.disk);
+      saver_.emplace(loop);
+      merge_(members_.emplace(*saved_).follow(last_));
+    }
     looking_ = look(loop).in_background();
   }
 
@@ -37,7 +41,8 @@ class ConfigWatch {
 
   Task<> look(net::Loop& loop) {
     for (;;) {
-      if (members_) std::ignore = disk_.run([this] { return members_->save(); });
+      if (members_ && saver_ && members_ != saved_ && !saving_.running())
+        saving_ = save(*saver_, *members_).in_background();
       co_await sleep(loop, 500ms);
       Task<std::optional<Change>> reading = disk_.run([this] { return read_if_changed(); });
       const std::optional<Change> change = co_await reading;
@@ -48,6 +53,12 @@ class ConfigWatch {
         warn(error.what());
       }
     }
+  }
+
+  Task<> save(net::SideThread& saver, MembersFile members) {
+    Task<bool> writing = saver.run([members] { return members.save(); });
+    const bool is_written = co_await writing;
+    if (is_written) saved_.emplace(members);
   }
 
   // It goes by the text, since a new file may have the old one's time. The first look always loads, since the
@@ -76,11 +87,14 @@ class ConfigWatch {
   const cluster::Path dir_;
   const std::function<void(const cluster::Config&)> changed_;
   const std::function<void(const MemberEdits&)> merge_;
-  cluster::Config last_;  // these four are the side thread's
+  cluster::Config last_;  // these four are the side thread's while it reads
   std::optional<MembersFile> members_;
   std::optional<std::string> text_;
   std::string failure_;
   net::SideThread disk_;
+  std::optional<MembersFile> saved_;
+  std::optional<net::SideThread> saver_;  // its disk may hang while cluster.toml's is well
+  Task<> saving_;
   Task<> looking_;
 };
 

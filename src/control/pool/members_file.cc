@@ -41,34 +41,35 @@ MemberEdits MembersFile::follow(const cluster::Config& config) {
   // Some tools give every file the same time.
   const uint64_t edited = written_ == before ? now : std::min(written_, now);
   const bool is_old_copy = written_ < before && before <= now;
+  const bool is_later_file = before != 0 && !is_old_copy;
 
   MemberEdits hosts, edits;
   for (const cluster::HostConfig& host : config.hosts) {
     MemberEdit& next = hosts[host.head] = {host.holder, 0, host.share_cache};
     const auto last = hosts_.find(host.head);
-    if (last == hosts_.end() || last->second.holder() != host.holder) continue;
-    if (last->second.is_member() == host.share_cache) {
+    if (last == hosts_.end() || last->second.holder() != host.holder) {
+      // This machine may have missed the file that had it as a member.
+      if (host.ends_membership && is_later_file) next = {host.holder, edited, false};
+    } else if (last->second.is_member() == host.share_cache) {
       next = last->second;
     } else if (!is_old_copy) {
       next = {host.holder, std::max(edited, last->second.millis() + 1), host.share_cache};
     }
     if (next.millis() != 0) edits[host.head] = next;
   }
-  is_saved_ = is_saved_ && hosts == hosts_ && written_ == before;
   hosts_ = std::move(hosts);
   return edits;
 }
 
-bool MembersFile::save() {
-  if (is_saved_) return true;
+bool MembersFile::save() const {
   const Json saved{{"version", kVersion}, {"written", written_}, {"members", format_member_edits(hosts_)}};
   try {
     replace_file(file_, saved.dump(2) + "\n");
-    is_saved_ = true;
+    return true;
   } catch (const std::system_error& error) {
     spdlog::debug("{}", error.what());  // the log or the policy's file reports a bad disk
+    return false;
   }
-  return is_saved_;
 }
 
 }  // namespace tenure::control

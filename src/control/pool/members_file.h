@@ -14,13 +14,13 @@ class MembersFile {
 
   // Returns the last edit that it has seen for each host.
   MemberEdits follow(const cluster::Config& config);
-  bool save();  // false if the disk still lacks something
+  bool save() const;  // false if the disk has failed
+  bool operator==(const MembersFile&) const = default;
 
  private:
   const cluster::Path file_;
   MemberEdits hosts_;     // with no time, if it has seen no edit
   uint64_t written_ = 0;  // the time of the last cluster.toml
-  bool is_saved_ = true;
 };
 
 }  // namespace tenure::control

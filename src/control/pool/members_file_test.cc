@@ -1,5 +1,6 @@
 #include "control/pool/members_file.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/pool/policy.h"
@@ -14,11 +15,17 @@ constexpr Head kHost{};
 // A daemon that starts once with each file.
 struct Machine {
   MemberEdits start(bool is_member, uint64_t written, uint32_t holder = 0) const {
+    return start_with({.holder = holder, .share_cache = is_member}, written);
+  }
+  MemberEdits start_with_end(uint64_t written, uint32_t holder) const {
+    return start_with({.holder = holder, .ends_membership = true}, written);
+  }
+  MemberEdits start_with(const cluster::HostConfig& host, uint64_t written) const {
     replace_file(disk / "cluster.toml", "");
     const std::chrono::system_clock::time_point time(written * 1ms);
     last_write_time(disk / "cluster.toml", std::chrono::file_clock::from_sys(time));
     cluster::Config config{.dir = disk.path()};
-    config.hosts.push_back({.holder = holder, .share_cache = is_member});
+    config.hosts.push_back(host);
     MembersFile file(disk.path());
     MemberEdits edits = file.follow(config);
     EXPECT_TRUE(file.save());
@@ -37,6 +44,29 @@ TEST(MembersFile, TakesNeitherAFirstFileNorAnOlderOneForAnEdit) {
     EXPECT_EQ(machine.start(first, kThen + 4000).at(kHost), MemberEdit(0, kThen + 4000, first));
     EXPECT_EQ(machine.start(!first, kThen + 6000, 1), MemberEdits());
   }
+}
+
+TEST(MembersFile, TakesTheEndOfAnUnknownHostOnlyFromALaterFile) {
+  const Machine machine;
+  EXPECT_EQ(machine.start_with_end(kThen, 0), MemberEdits());
+  EXPECT_EQ(machine.start_with_end(kThen - 2000, 1), MemberEdits());
+  EXPECT_EQ(machine.start_with_end(kThen + 2000, 2).at(kHost), MemberEdit(2, kThen + 2000, false));
+}
+
+// For these two, see journal/bugs/edits-of-members-that-were-missed.md.
+TEST(MembersFile, ExpectedToFailTakesAnEndThoughItsLastFileIsFromBeforeTheHostJoined) {
+  const Machine machine;
+  machine.start(false, kThen);
+  const MemberEdits edits = machine.start_with_end(kThen + 2000, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(edits.empty()), "");
+}
+
+TEST(MembersFile, ExpectedToFailAReadmissionThatOnlyDevicesOfTheLastReleaseSawOutlastsTheirUpgrade) {
+  const Machine manager, upgraded_device;
+  manager.start(true, kThen);
+  Policy policy{.members = manager.start(false, kThen + 2000)};
+  policy.merge_members(upgraded_device.start(true, kThen + 4000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(policy.members.at(kHost).shuts_out(0)), "");
 }
 
 TEST(MembersFile, OrdersEditsWhoseFilesHaveOneTime) {
