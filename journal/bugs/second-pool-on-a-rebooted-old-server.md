@@ -3,8 +3,9 @@
 - **Found by** a model that tested the operator's tools.
 - **How it showed.** After `device move --from`, the old server rebooted, and the lone manager was replaced with no disk and a `cluster.toml` from before the move. The old server then served the hosts that had its address, so block numbers had two holders.
 - **Cause.** Only the server's memory and the manager's disk knew of the move. With both gone, the two looked like a new pool.
-- **Fix.** A server that a move has left unnamed writes the sealed news beside its log, and new memory begins with it. A manager learns of the move by the usual merge, `health` names it, and `device move --force` is the way back.
+- **Fix.** A server that a move has left unnamed writes the sealed news beside its log, and new memory begins unnamed. A manager learns of that by the usual merge, `health` names it, and `device move --force` is the way back.
 - **Not chosen.** With the setting alone, and not its founding, a manager with an old disk would have taken it for an earlier founding's, and raised the old name above it. A mark that only the device sees needs a new way out, since a forced move from an empty disk has a lower counter.
+- **Failed first.** New memory began with the move's founding and counter, and [an old disk lifted a ban](old-disk-lifts-a-ban-after-a-move-back.md).
 - **Cost.** One synced file for each move. The log's thread writes it within 10 ms or so, since a disk that hangs must not keep a server from stopping. So a power cut in that moment, or a failed disk, loses it.
 - **Test.** `test_an_empty_manager_founds_no_second_pool_on_an_old_server_that_has_rebooted`.
 

@@ -339,6 +339,46 @@ def test_an_empty_manager_founds_no_second_pool_on_an_old_server_that_has_reboot
 
 
 @pytest.mark.release_only
+def test_a_managers_old_disk_lifts_no_ban_after_a_forced_move_back(move):
+    move = move()
+    rack, file = move.rack, move.rack.top / "m0/manager-0/policy.json"
+    move.tell("admin", "m0", "h1")
+    move.order("--from", move.old)
+    for command in ["ban", "unban"] * 3:
+        rack.tenure(command, "h1", "--timeout", "60s")
+    disk = file.read_bytes()
+    rack.daemons["d0"].stop()
+    reboot_the_old_server_beside_an_empty_manager(move)
+    rack.power_off("spare")
+    move.force("admin", back=True)
+    rack.tenure("ban", "h1", "--timeout", "60s")
+    with dead(rack.daemons["m0"]):
+        file.write_bytes(disk)
+    rack.tenure("quota", "h0", "1GiB", "--timeout", "60s")  # so the manager has merged its disk
+    assert rack.state_of(1) == "banned"
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="new memory yields to any name that a manager has", raises=AssertionError)
+def test_a_lone_manager_with_a_disk_from_before_the_move_does_not_name_a_rebooted_old_server(move):
+    move = move()
+    rack, file = move.rack, move.rack.top / "m0/manager-0/policy.json"
+    rack.tenure("quota", "h0", "1GiB", "--timeout", "60s")
+    disk = file.read_bytes()
+    move.tell("admin", "m0", "h1")
+    move.order("--from", move.old)
+    rack.daemons["d0"].stop()
+    for name in "h0", "h1", "m0", "d0":
+        rack.power_off(name)
+    file.write_bytes(disk)
+    file.with_name("servers.json").unlink()
+    move.tell("m0", back=True)
+    for name in "d0", "m0":
+        rack.start(name)
+    assert not watch(lambda: move.state(at="m0") == "serving", 60)
+
+
+@pytest.mark.release_only
 @pytest.mark.xfail(reason="neither has anything that was written after the move", raises=AssertionError)
 def test_an_empty_manager_founds_no_second_pool_on_a_server_that_was_off_when_it_was_forced_out(move):
     move = move()

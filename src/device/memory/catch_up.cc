@@ -1,6 +1,13 @@
 #include "device/memory/catch_up.h"
 
 namespace tenure::device {
+namespace {
+
+// Names no server, and yields to any name that a manager has. The move's own founding would let a policy that
+// begins from nothing pass for the one that was lost.
+constexpr Setting kMovedAway(0, 1, 0);
+
+}  // namespace
 
 CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions& options)
     : memory_(memory),
@@ -9,6 +16,7 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions
       is_in_a_pool_(options.server != ServerName{}),
       name_(memory.layout().servers.at(raw(options.index))),
       ring_(options.ring),
+      earlier_(options.displacement),
       own_(options.server),
       chance_(raw(options.id_if_new)) {
   if (is_in_a_pool_ && memory.superblock().served_as != ServerName{}) own_ = memory.superblock().served_as;
@@ -16,11 +24,8 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions
   roll_.readiness = Readiness::kCaughtUp;
   word_at(DeviceFile::kOffset) = std::bit_cast<uint64_t>(options.file);
   word_at(DeviceFile::kDialledOffset) = 0;
-  uint64_t& founded = memory.header().managers[ControlHeader::kFounded];
-  if (Setting& name = memory.at<Setting>(name_); name == Setting() && founded == 0) {
-    name = options.displacement.server;
-    founded = options.displacement.founded;
-  }
+  if (Setting& name = memory.at<Setting>(name_); name == Setting() && earlier_ != Displacement())
+    name = kMovedAway;
   if (is_in_a_pool_) ask();
 }
 
@@ -67,6 +72,7 @@ void CatchUp::set_file(DeviceFile file) {
 Displacement CatchUp::displacement() const {
   const uint64_t founded = get(memory_.header().managers[ControlHeader::kFounded]);
   const Setting name = get(memory_.at<Setting>(name_));
+  if (name == kMovedAway) return earlier_;
   return readiness_ == Readiness::kUnnamed && is_of_a_move(name) ? Displacement{founded, name}
                                                                  : Displacement();
 }

@@ -40,6 +40,7 @@ class CatchUp {
   const bool is_in_a_pool_;
   const Address name_;
   const std::function<void(std::optional<Head>)> ring_;
+  const Displacement earlier_;  // from before this start
   std::atomic<Readiness> readiness_ = Readiness::kCaughtUp;
   alignas(kLineBytes) std::mutex reviewing_;
   std::atomic<DeviceTime> first_call_{};
