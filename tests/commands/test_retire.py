@@ -7,8 +7,9 @@ from test_membership_checks import started
 
 import tenure
 from faults import Load, claim_until_refused, dead, when_granted
-from harness import wait_until
+from harness import run, wait_until
 from monitoring import address, get, wait_ready
+from releases import PREVIOUS, build
 
 EACH = 512  # blocks of a device
 
@@ -108,6 +109,19 @@ def test_a_drain_asks_again_if_its_request_goes_and_its_end_spares_other_request
         cluster.tenure("device", "undrain", 1)
         assert drain.wait(timeout=60) == 1
     assert requests() == [True] and claims[1].read(0, 4) == b"kept"
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_an_undrain_ends_the_request_of_the_previous_releases_drain(configure):
+    old = build(PREVIOUS) / "bin" / "tenure"
+    cluster = configure(size="2GiB", devices=2).start()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claims = one_on_each(cluster.connect(0), 2)
+    run(old, "device", "drain", "1", "--wait", "1s", "--dir", cluster.dir, check=False)
+    assert len(cluster.json("extent", "list")["releases"]) == 1
+    cluster.tenure("device", "undrain", 1)
+    assert cluster.json("extent", "list")["releases"] == [] and claims[1].read(0, 4) == b"kept"
 
 
 @pytest.mark.parametrize("how", ["dead", "forced"])

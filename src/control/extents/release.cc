@@ -127,7 +127,8 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head
     if (begin < end) {
       request = {.first = Block{} + (begin - site.first_block),
                  .count = static_cast<uint32_t>(end - begin),
-                 .wish = Wish::kRange};
+                 .wish = Wish::kRange,
+                 .of_a_release = 1};
       covered += end - begin;
     }
     const std::vector<HeadRecord>& records = status.devices[device].heads.records;

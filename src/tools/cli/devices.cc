@@ -116,7 +116,9 @@ class DeviceConsole {
       const auto requests = loop_.run(offers::read_requests(port.reader, port.layout, head));
       if (!requests) return false;
       for (const offers::Request& request : *requests) {
-        if (request.of_a_drain == 0) continue;
+        // A drain of 0.5.0 does not mark its request.
+        if (request.wish != offers::Wish::kRange || request.count != blocks_ || request.of_a_release != 0)
+          continue;
         loop_.run(offers::retract_request(port.reader, port.layout, head, request.until));
       }
     }
