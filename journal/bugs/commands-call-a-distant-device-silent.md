@@ -1,7 +1,7 @@
 # Commands called a distant device silent
 
 - **Found by** a model that tested the operator's tools.
-- **How it showed.** With a round trip of 0.8 s, `status`, `health`, `quota`, `silence` and `extent add`, `release` and `list` said after 5 s that the device did not answer. Changes of policy worked.
+- **How it showed.** With a round trip of 0.8 s, `status`, `health`, `quota`, `silence` and `extent add`, `release` and `list` said after 5 s that the device did not answer. Changes of policy worked, [unless another device was near](changes-call-a-distant-device-silent.md).
 - **Cause.** A status takes seven round trips with its handshake, and had 5 s for all of them. The extent commands also had 10 s in all. The first guess, a channel's patience of 1 s, was wrong, since each step of a handshake renews that.
 - **Fix.** A status goes on for as long as the device answers, for up to a minute more, as a change does. The live page and `Fabric`'s calls keep to their timeouts. `extent add` first times one reading, since an add waits for a silent device until its limit.
 - **Cost.** `extent add` reads the pool once more, which takes 1 s beside a paused device.

@@ -114,6 +114,8 @@ class Pursuit {
       if (change_.veto) change_.veto(seen);
       if (change_.setting) end_if_replaced(change_.setting(seen));
     };
+    // The first round with a distant device can take longer than the whole timeout.
+    if (are_all_only_slow() && !std::exchange(has_waited_for_slow_, true)) outcome_.unhindered = true;
     const Instant began = runtime_.now();
     copies_ = co_await replicas_.settle(policy_, veto);
     const Duration took = runtime_.now() - began;
@@ -131,6 +133,14 @@ class Pursuit {
     outcome_.unhindered = outcome_.unreached.empty() && outcome_.managers_needed == 0;
     // One slow reading may be a stall.
     if (outcome_.unreached.empty()) outcome_.lag = std::min(took, std::exchange(last_took_, took));
+  }
+
+  // Whether the last round left devices behind, and each has answered since.
+  bool are_all_only_slow() const {
+    return !outcome_.unreached.empty() && std::ranges::all_of(outcome_.unreached, [this](const auto& each) {
+      const ManagerPort& port = replicas_.ports()[raw(each.device)];
+      return each.why == Status::kBroken && port.late_at && port.late_at != port.reader.device_time();
+    });
   }
 
   Status obstacle_on(size_t device) const {
@@ -204,6 +214,7 @@ class Pursuit {
   uint32_t counter_ = 0;          // until one is reserved
   std::optional<Setting> acted_;  // the value that it set at once, with the highest counter of that time
   Duration last_took_{};
+  bool has_waited_for_slow_ = false;
   std::optional<Setting> word_;
   Setting held_;  // when that was made
 };

@@ -18,6 +18,17 @@ TEST_F(LaggingDevice, IsHeardWhateverItsLag) {
     EXPECT_TRUE(pool.run(op().fence(kHead)).complete()) << pool.lag[1] / 1ms;
 }
 
+TEST_F(LaggingDevice, IsWaitedForThoughItsFirstRoundOutlastsTheTimeout) {
+  for (const Duration lag : {700ms, 800ms, 900ms}) {
+    pool.lag[1] = 0s;
+    ASSERT_TRUE(pool.run(op().unban(kHead)).complete());
+    pool.rigs[1].attach(raw(kHead));
+    pool.lag[1] = lag;
+    EXPECT_EQ(pool.run(op().ban(kHead)).shortfall(), "") << lag / 1ms;
+    EXPECT_EQ(pool.run(op().fence(kHead)).shortfall(), "") << lag / 1ms;
+  }
+}
+
 TEST_F(LaggingDevice, GetsAQuotaWithNoManagerBlamed) {
   for (pool.lag[1] = 200ms; pool.lag[1] <= 800ms; pool.lag[1] += 100ms)
     EXPECT_EQ(pool.run(op().set_quota(kHead, pool.lag[1] / 1ms)).shortfall(), "") << pool.lag[1] / 1ms;
