@@ -598,12 +598,14 @@ TEST_F(AgentTest, RivalsSettleHoweverTheyOverlap) {
 class WrappedHead : public AgentTest {
  protected:
   void SetUp() override {
-    ASSERT_EQ(rig.claim(rig.worker(0), 0), Status::kOk);
-    while (incarnation() + 1 < 1U << kIncarnationBits) {
+    const device::Client worker = rig.worker(0);
+    ASSERT_EQ(rig.claim(worker, 0), Status::kOk);
+    worker.at(device::kStart + 1h).read<HeadRecord>(rig.layout.heads.at(0));  // a lease keeps sweeps off
+    while (incarnation() + 2 < 1U << kIncarnationBits) {
       ASSERT_EQ(rig.try_attach(0), Status::kOk);
       if (incarnation() % 1024 == 0) rig.drain();
     }
-    while (incarnation() < 1U << kIncarnationBits) pool.pass(control::TestPool::kRoundTrip);
+    while (incarnation() + 1 < 1U << kIncarnationBits) pool.pass(control::TestPool::kRoundTrip);
     later.emplace(pool);
     pool.pass(1s);
     ASSERT_FALSE(rig.record(0).tenancy.is_live());
@@ -613,7 +615,8 @@ class WrappedHead : public AgentTest {
 };
 
 TEST_F(WrappedHead, GoesToTheMachineThatBootedLater) {
-  ASSERT_EQ(rig.release(rig.manager, 0), Status::kOk);
+  ASSERT_EQ(rig.release(rig.manager.at(device::kStart + 2h), 0), Status::kOk);
+  host.start();  // so that it looks first
   pool.pass(20s);
   EXPECT_EQ(later->agent->standings(), std::vector{Status::kOk});
   EXPECT_EQ(host.agent->standings(), std::vector{Status::kHeadTaken});
@@ -621,7 +624,7 @@ TEST_F(WrappedHead, GoesToTheMachineThatBootedLater) {
 
 TEST_F(WrappedHead, ComesBackIfTheLaterMachineLeaves) {
   later.reset();
-  ASSERT_EQ(rig.release(rig.manager, 0), Status::kOk);
+  ASSERT_EQ(rig.release(rig.manager.at(device::kStart + 2h), 0), Status::kOk);
   pool.pass(10s);
   EXPECT_TRUE(beats_on(rig));
 }
