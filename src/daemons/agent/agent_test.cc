@@ -594,6 +594,19 @@ TEST_F(AgentTest, RivalsSettleHoweverTheyOverlap) {
   }
 }
 
+TEST_F(AgentTest, SweepsForTheLastIncarnationOfAWrapIfThatDiedFirst) {
+  host.agent.reset();
+  ASSERT_EQ(rig.claim(rig.worker(0), 0), Status::kOk);
+  while (rig.try_attach(0) == Status::kOk) {
+    if (incarnation() % 1024 == 0) rig.drain();
+  }
+  ASSERT_EQ(rig.try_attach(0), Status::kUnswept);
+  const Host rebooted(pool);
+  pool.pass(50ms);
+  EXPECT_EQ(rig.record(0).stale, 0);
+  EXPECT_EQ(rebooted.agent->standings(), std::vector{Status::kOk});
+}
+
 // The host has the last incarnation that can begin before a sweep, and a second machine has just fenced it.
 class WrappedHead : public AgentTest {
  protected:

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/pool/policy.h"
+#include "control/pool/sweep.h"
 #include "core/base/link_trouble.h"
 
 namespace tenure::agent {
@@ -284,6 +285,12 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   // The attach would have fenced its predecessor, which is gone even if this one must wait for a sweep.
   if (answer.status == Status::kUnswept && look.record.tenancy.is_live()) {
     unseated_ = look.record.tenancy.number();
+    // Only a live incarnation may sweep, and that one may be the pool's last.
+    Channel bulk(context_.runtime, site_.tcp(),
+                 credential(look.device, look.record.tenancy.number()).for_purpose(Purpose::kBulk),
+                 kAgentPatience);
+    const control::Heads heads = co_await control::read_heads(bulk, layout_);
+    co_await control::sweep_heads(bulk, layout_, heads);
     const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
                       FenceCause::kReattached};
     co_await channel.call(Op::kFence, bytes_of(fence));
