@@ -1,6 +1,7 @@
 """`tenure device drain`, `undrain` and `remove`."""
 
 import mmap
+import struct
 
 import pytest
 from test_membership_checks import started
@@ -10,8 +11,10 @@ from faults import Load, claim_until_refused, dead, when_granted
 from harness import run, wait_until
 from monitoring import address, get, wait_ready
 from releases import PREVIOUS, build
+from wiretap import Trap
 
 EACH = 512  # blocks of a device
+OPERATOR = 8  # the head of a command's links
 
 
 def device_of(claim):
@@ -183,3 +186,19 @@ def test_a_claim_that_the_hosts_counts_miss_keeps_its_device_in_the_pool(configu
         memory[owned] = 37
     assert claim.read(0, 4) == b"kept" and claim.release()
     cluster.tenure("device", "remove", 0)
+
+
+@pytest.mark.release_only
+def test_an_undrain_does_not_read_the_table(tapped):
+    cluster, tap = tapped(size="2004MiB", devices=2)
+    whole_table, readings = struct.pack("<QQ", 501 * 8, 0), []
+
+    def note(link, frame):
+        if link.role == "manager" and frame.endswith(whole_table):
+            readings.append(link.head)
+
+    tap.traps.append(Trap(note, 0, 0))
+    cluster.tenure("device", "drain", 0)
+    by_the_drain = readings.count(OPERATOR)
+    cluster.tenure("device", "undrain", 0)
+    assert readings.count(OPERATOR) == by_the_drain > 0

@@ -22,6 +22,7 @@ using control::Duty;
 constexpr Duration kUsualWait = 60s;
 constexpr Duration kLookAgain = 50ms;
 constexpr Duration kAskAgain = 2s;
+constexpr Duration kLongestTableRead = 10min;  // of a device that keeps answering
 constexpr int kMostLooks = 10;
 constexpr Duration kStopPatience = 15s;
 // Longer than the supervisor, the agents and the managers take to notice a new cluster.toml.
@@ -62,6 +63,7 @@ class DeviceConsole {
     return recorded(loop_.run(view_->pool.drain_for_removal(index_)));
   }
   void overrule_removals() { view_->pool.overrule_removals(); }
+  control::Heads counts() { return loop_.run(view_->pool.heads(index_)); }
   control::PoolStatus status() { return loop_.run(view_->pool.servers()); }
   void refuse_to_undo_removal() { view_->pool.refuse_to_undo_removal(status().policy, index_); }
 
@@ -69,9 +71,9 @@ class DeviceConsole {
   // words are never free.
   control::Heads look() {
     for (int looks = 0; looks < kMostLooks; ++looks) {
-      control::Heads heads = loop_.run(view_->pool.heads(index_));
+      control::Heads heads = counts();
       if (!heads.ok() || heads.held() > 0 || !heads.header.is_draining()) return heads;
-      const control::Loaded<Word> table = loop_.run(view_->pool.table(index_));
+      const control::Loaded<Word> table = loop_.run(view_->pool.table(index_, kLongestTableRead));
       if (!table.ok()) return {table.status};
       const auto is_held = [&](Word word) {
         return word.owner() != Owner() && !heads.is_stale(word.owner());
@@ -111,7 +113,7 @@ class DeviceConsole {
   // Takes back what ask_for_blocks() asked. Returns whether the device answered.
   bool stop_asking() {
     auto& port = view_->pool.port(index_);
-    const control::Heads heads = look();
+    const control::Heads heads = counts();
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
       const auto requests = loop_.run(offers::read_requests(port.reader, port.layout, head));
       if (!requests) return false;
@@ -171,7 +173,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
                     "gone for good, run `tenure device remove {0} --force`",
                     device.index()));
   }
-  control::Heads heads = device.look();
+  control::Heads heads = device.counts();
   ServerName server = Roll::of(heads.header).server;
   device.stop_asking();  // a head has room for only a few requests
   const control::PoolStatus before = device.status();
