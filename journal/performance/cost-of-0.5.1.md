@@ -35,3 +35,18 @@ The same commands ran on a quieter machine: the takes at `d90b84fc`, and the tra
 | The same, read | 2.0, 3.0, 1.9 | 3.3, 2.5, 1.1 |
 
 So the slower takes and writes above were the machine's. Encrypted reads and sets of 32 MiB were 7 to 13% slower in each pair, which is less than the runs differ among themselves.
+
+## At `acf7c8d3`
+
+Three runs each, in turn, on a busier host.
+
+| | 0.5.0 | `acf7c8d3` |
+|---|---|---|
+| Take p99, µs | 1,754, 484, 487 | 1,278, 717, 610 |
+| Take p50, µs | 120, 96, 94 | 113, 101, 97 |
+| Seconds that the cores waited for their host | 25.1, 5.6, 2.1 | 12.7, 14.1, 4.3 |
+| 32 MiB over shared memory, written, GB/s | 8.7, 8.3, 8.0 | 8.4, 11.3, 12.9 |
+| 32 MiB encrypted, read | 4.0, 5.0, 4.7 | 4.4, 5.4, 4.8 |
+| 643 KiB through the cache over shared memory, read | 5.2, 5.4, 5.9 | 3.0, 4.4, 5.0 |
+
+The take's p99 was worse in two pairs of three, and in each pair it followed the wait for the host. The last row was worse in every pair, which was not traced.

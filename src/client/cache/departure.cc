@@ -17,6 +17,7 @@ constexpr int kReportRepeats = 40;  // since a store is lost with its link
 
 DrainReporter::DrainReporter(Worker& worker, const Index& index) : worker_(worker), index_(index) {
   if (!std::ranges::equal(bytes_of(report()), bytes_of(DrainReport()))) repeats_ = kReportRepeats;
+  tend();  // ahead of the release of the last block
 }
 
 void DrainReporter::change(absl::FunctionRef<void(DrainReport&)> edit) {

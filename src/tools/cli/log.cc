@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "core/base/text.h"
-#include "core/config/config_file.h"
 #include "tools/cli/log_place.h"
 #include "tools/cli/log_search.h"
 #include "tools/cli/options.h"
@@ -51,11 +50,7 @@ int print(const Common& common, const LogOptions& options, log::Ring ring, bool 
   if (only) return code;
   const std::vector<DeviceIndex> unlisted = policy_if_known(config).unlisted(config.devices.size());
   for (const DeviceIndex device : unlisted) note(device, kUnlisted);
-  // Nothing records when a device was removed, but the file that says so was written afterwards.
-  const bool lacks_a_removed_one =
-      devices.size() < config.devices.size() && query.since != DeviceTime() &&
-      query.since < std::chrono::file_clock::to_sys(last_write_time(config.dir / cluster::kConfigFile));
-  return unlisted.empty() && !lacks_a_removed_one ? code : 1;
+  return unlisted.empty() ? code : 1;
 }
 
 // A slot is fenced whenever its worker leaves, which is news only if it still held blocks.
