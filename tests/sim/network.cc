@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "device/server/lane.h"
 #include "describe.h"
 
 namespace tenure::sim {
@@ -146,6 +147,12 @@ void Network::to_device(Connection& connection, const Message& message) {
   if (scheduler_.verbose()) {
     scheduler_.trace("{} opens as {}: {}", connection.name, describe(connection.credential.identity),
                      name_of(admission.status));
+  }
+  // No verdict yet. As the real Acceptor does, keep the caller and ask again, unless it has hung up.
+  if (admission.status == Status::kBroken && connection.client != nullptr) {
+    Message again{Kind::kOpen};
+    again.due = scheduler_.now() + net::kCutInterval;
+    return connection.pipe(Way::kUp).messages.push_front(std::move(again));
   }
   if (admission.status != Status::kOk) {
     drop(connection);
