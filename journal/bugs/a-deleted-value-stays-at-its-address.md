@@ -11,3 +11,5 @@
 - **Tests.** `residue_test.cc`, and `test_a_deleted_value_cannot_be_loaded_by_its_address_for_long`.
 
 While the keeper is paused the bytes stay, since no delete may wait for it. `test_a_deleted_value_cannot_be_loaded_by_its_address_at_all` is the expected failure.
+
+No fix was tried for the values that a library of 0.5.0 set. Their expected failure is `test_a_value_of_a_program_of_0_5_is_wiped_after_another_hosts_clear`.

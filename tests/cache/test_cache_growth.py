@@ -6,7 +6,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import BLOCK, wait_until
+import pytest
+
+from harness import BLOCK, wait_until, watch
 from keepers import keeper_paused
 from sharing import start_members, start_sharing
 from wiretap import Wiretap
@@ -83,3 +85,14 @@ def test_a_tiny_timeout_cuts_no_claim_short(configure, open_cache):
 
         with tap.condition("slow", "worker"):
             wait_until(has_grown)
+
+
+@pytest.mark.xfail(reason="a process gives its keeper up for all of its caches", raises=AssertionError)
+def test_a_set_that_times_out_fails_none_with_a_longer_timeout(one_cluster, open_cache):
+    patient, hasty = open_cache(one_cluster, timeout=600), open_cache(one_cluster, timeout=0.1)
+    assert patient.set("first", b"value")
+    with ThreadPoolExecutor() as pool, keeper_paused(patient):
+        assert not hasty.set("hasty", b"value")
+        stored = pool.submit(patient.set, "patient", b"value")
+        watch(stored.done, 30)
+    assert stored.result()

@@ -11,6 +11,7 @@ import pytest
 from harness import BLOCK, wait_until, watch
 from keepers import first_block, index_of, keeper_paused
 from sharing import start_members
+from values import program
 
 
 @pytest.mark.quiet
@@ -53,6 +54,24 @@ def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
     worker = cluster.connect(0)
     wait_until(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK), timeout=10)
     assert holder.get("later") == b"value"
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)  # it may have to build that release
+@pytest.mark.xfail(reason="its set does not tell the keeper the epoch", raises=AssertionError)
+def test_a_value_of_a_program_of_0_5_is_wiped_after_another_hosts_clear(configure, open_cache):
+    def is_wiped(secret):
+        return secret not in worker.load(first_block(cluster) * BLOCK, BLOCK)
+
+    cluster = start_members(configure, hosts=2)
+    worker = cluster.connect(0)
+    assert open_cache(cluster, shared=True).set("new", b"a new secret")
+    source = "print(Cache(sys.argv[1], 0, shared=True, timeout=60).set('old', b'an old secret'))"
+    with program(source, cluster.dir, release="ab55d306") as user:
+        assert user.stdout.read() == "True\n" and not is_wiped(b"an old secret")
+    assert open_cache(cluster).set("kept", b"value") and open_cache(cluster, 1, shared=True).clear()
+    wait_until(lambda: is_wiped(b"a new secret"))
+    assert watch(lambda: is_wiped(b"an old secret"), 5)
 
 
 @pytest.mark.release_only

@@ -10,10 +10,11 @@ import time
 
 import pytest
 
+import tenure
 from faults import paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper, stop_keeper
-from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing
+from sharing import WAITS_FOR_HOLDERS, first_host_no_member, start_members, start_sharing
 from values import KIB, value_of
 from wiretap import OPS, Trap, Wiretap
 
@@ -188,6 +189,48 @@ def test_a_drain_does_not_blame_a_host_that_has_been_drained_or_removed(configur
         cluster.tenure("host", "remove", 1)
     counts = cluster.json("host", "drain", 0, "--wait", "3m")["cache"]
     assert (counts["dropped_without_room"], counts["dropped_out_of_reach"]) == (2, 0)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="it looks like a member that is between two keepers", raises=AssertionError)
+def test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member(configure, open_cache):
+    def is_shut_out():
+        try:
+            open_cache(cluster, shared=True).close()
+        except tenure.Unavailable as error:
+            return "no member" in str(error)
+        return False
+
+    cluster = start_members(configure, hosts=2)
+    assert open_cache(cluster, 1, shared=True).set("key", VALUE)
+    former = open_cache(cluster, shared=True)
+    assert former.set("own", VALUE)
+    cluster.tenure("host", "drain", 0)  # by whose end its keeper has long made itself known
+    cluster.tenure("quota", 0, "none")
+    stop_keeper(former)()
+    with first_host_no_member(cluster):
+        wait_until(is_shut_out)
+        counts = cluster.json("host", "drain", 1, "--wait", "3m")["cache"]
+    assert (counts["dropped_without_room"], counts["dropped_out_of_reach"]) == (2, 0)
+
+
+@pytest.mark.xfail(reason="an heir owns up only to what it has evicted", raises=AssertionError)
+def test_a_value_that_its_heir_loses_by_a_fence_does_not_count_as_passed_on(configure, open_cache):
+    cluster = start_members(configure)
+    leaver, small, silent = (
+        open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=blocks * BLOCK)
+        for head, blocks in enumerate([8, 2, 8])
+    )
+    assert small.set("own", bytes(BLOCK)) and silent.set("other", VALUE)
+    assert all(leaver.set_many((key, bytes(BLOCK)) for key in "ab"))
+    with keeper_paused(silent):
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: leaver.stats().values == 1)
+        cluster.tenure("fence", 1)
+        cluster.wait_attached()
+    counts = cluster.json("host", "drain", 0)["cache"]
+    kept = silent.get_many(["a", "b"]).count(bytes(BLOCK))
+    assert counts["passed_on"] == kept
 
 
 def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):

@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from fixtures import PATIENT
-from harness import run, wait_until
+from harness import run, wait_until, watch
 from monitoring import problems
 from tenure.cache import Cache
 
@@ -183,3 +183,13 @@ def test_an_end_binds_though_the_manager_that_gets_it_never_knew_the_host(pair):
     wait_until(lambda: len(json.loads(saved.read_text())["members"]) == 1)
     edit(pair, False, "m0")
     wait_until(lambda: opens(pair, 1) is None)
+
+
+@pytest.mark.xfail(reason="the copy looks like the edit that readmits it", raises=AssertionError)
+def test_an_old_file_that_is_copied_over_a_newer_one_readmits_nobody(pair):
+    old = shutil.copy2(pair.top / "d0/cluster.toml", pair.top / "old.toml")
+    edit(pair, False, "d0")
+    wait_saved(pair, "m0", "policy.json", False)
+    wait_until(lambda: opens(pair, 1) is None)
+    shutil.copy(old, pair.top / "d0/cluster.toml")
+    assert not watch(lambda: opens(pair, 1), 120)

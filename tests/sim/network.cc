@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "device/server/lane.h"
 #include "describe.h"
+#include "device/server/lane.h"
 
 namespace tenure::sim {
 namespace {
