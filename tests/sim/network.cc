@@ -151,7 +151,7 @@ void Network::to_device(Connection& connection, const Message& message) {
   // No verdict yet. As the real Acceptor does, keep the caller and ask again, unless it has hung up.
   if (admission.status == Status::kBroken && connection.client != nullptr) {
     Message again{Kind::kOpen};
-    again.due = scheduler_.now() + net::kCutInterval;
+    again.due = scheduler_.now() + server::kCutInterval;
     return connection.pipe(Way::kUp).messages.push_front(std::move(again));
   }
   if (admission.status != Status::kOk) {
