@@ -23,8 +23,10 @@ The words lie in the unused part of the memory's annex, and under a key at the t
 **What no design of this kind can do.**
 
 - An old file that is copied, with a fresh time, over the newer one on a machine that keeps its disk is byte for byte the edit that undoes the change. It is taken for that, and if it ends a membership it now does so on every device.
-- An edit that no device or manager of this release has seen is not in the policy: one that was made under 0.5.0, or only in the admin folder. `health` names a device whose file still has such a member.
+- An edit that no device or manager of this release has seen is not in the policy: one that was made only in the admin folder, or under 0.5.0 if no later file spells it out. `health` names a device whose file still has such a member.
 - If every machine that saw the end has been replaced from old files, then `true` is no difference anywhere. The host stays out, and `health` says to copy `false` and then `true`.
-- [Two more cases](bugs/edits-of-members-that-were-missed.md) came up in testing.
+- A copy that is [put back with its old time](bugs/a-restored-file-readmits-nobody.md) is taken for one that lags.
+
+Testing brought [more rules](bugs/edits-of-members-that-were-missed.md).
 
 **Tests.** `tests/cache/test_members.py` and `src/control/pool/members_file_test.cc`.

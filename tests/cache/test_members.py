@@ -1,15 +1,18 @@
 """Membership of the pool-wide cache is a host's and not its head's, and no old file brings it back."""
 
 import json
+import os
 import re
 import shutil
+import time
 
 import pytest
 
 import tenure
 from fixtures import PATIENT
-from harness import run, wait_until, watch
+from harness import TENURE, run, wait_until, watch
 from monitoring import problems
+from releases import PREVIOUS, build
 from tenure.cache import Cache
 
 
@@ -183,6 +186,79 @@ def test_an_end_binds_though_the_manager_that_gets_it_never_knew_the_host(pair):
     wait_until(lambda: len(json.loads(saved.read_text())["members"]) == 1)
     edit(pair, False, "m0")
     wait_until(lambda: opens(pair, 1) is None)
+
+
+def test_a_second_end_binds_though_the_manager_that_gets_it_still_has_the_first(pair):
+    edit(pair, False, "m0", "d0")
+    for machine in "m0", "d0":
+        wait_saved(pair, machine, "members.json", False)
+    edit(pair, True, "d0")
+    wait_saved(pair, "m0", "policy.json", True)
+    edit(pair, False)
+    replace(pair.top / "m0/cluster.toml", (pair.admin / "cluster.toml").read_text())
+    wait_until(lambda: opens(pair, 1) is None)
+
+
+def replace(file, text):
+    file.with_name("next").write_text(text)
+    file.with_name("next").replace(file)
+
+
+def test_under_up_an_end_is_undone_by_putting_the_earlier_file_back(configure):
+    cluster = configure(hosts=1)
+    cluster.set_config("host", 0, share_cache=True)
+    cluster.up()
+    file = cluster.dir / "cluster.toml"
+
+    def wait_followed(member):
+        def said():
+            return [json.loads(f.read_text())["members"][0] for f in cluster.dir.rglob("members.json")]
+
+        daemons = len(cluster.devices) + len(cluster.managers)
+        wait_until(lambda: [entry["share_cache"] for entry in said()] == [member] * daemons)
+        return said()
+
+    wait_followed(True)
+    earlier = shutil.copy2(file, cluster.dir / "earlier")
+    replace(file, file.read_text().replace("share_cache = true", "share_cache = false"))
+    assert all(entry["edited"] for entry in wait_followed(False))
+    earlier.replace(file)
+    wait_followed(True)
+    with Cache(cluster.dir, 0, shared=True, timeout=10 * PATIENT) as cache:
+        assert cache.set("probe", b"value")
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("readmitted", [True, False], ids=["readmitted", "set up from an old file"])
+def test_a_devices_upgrade_lets_a_former_member_stay_only_if_it_was_let_in_again(start_rack, readmitted):
+    rack = start_rack(hosts=2, managers=1)
+    if run("stat", "--format=%W", rack.top).stdout.strip() == "0":
+        pytest.skip("this file system does not say when a file was made")
+    admit(rack, "01")
+    edit(rack, True, "m0")
+    wait_saved(rack, "m0", "members.json", True)
+    rack.power_off("d0")
+    edit(rack, False, "m0")
+    wait_saved(rack, "m0", "policy.json", False)
+    shutil.rmtree(rack.top / "d0")
+    rack.install("d0")
+    if readmitted:
+        edit(rack, False, "d0")
+    (rack.top / "d0/cluster.toml").touch()
+    device = rack.daemons["d0"]
+    device.argv[0] = build(PREVIOUS) / "bin" / "tenure"
+    device.start()
+    wait_until(lambda: [d["state"] for d in rack.status().get("devices", [])] == ["serving"])
+    if readmitted:
+        edit(rack, True, "d0")
+        os.utime(rack.top / "d0/cluster.toml", (time.time(),) * 2)  # the kernel's own stamps are coarse
+
+    device.argv[0] = TENURE
+    device.restart()
+    wait_saved(rack, "d0", "members.json", True)
+    rack.wait_live(0, 1)
+    wait_until(lambda: opens(rack, 0))
+    wait_until(lambda: opens(rack, 1) is (True if readmitted else None))
 
 
 @pytest.mark.xfail(reason="the copy looks like the edit that readmits it", raises=AssertionError)

@@ -16,6 +16,7 @@ class ConfigWatch {
   struct Members {
     cluster::Path disk;
     std::function<void(const MemberEdits&)> merge;
+    uint64_t first_ran;  // see MembersFile
   };
 
   ConfigWatch(net::Loop& loop, cluster::Config config, std::function<void(const cluster::Config&)> changed,
@@ -26,7 +27,7 @@ class ConfigWatch {
         last_(std::move(config)),
         disk_(loop) {
     if (merge_) {
-      saved_.emplace(members.disk);
+      saved_.emplace(members.disk, members.first_ran);
       saver_.emplace(loop);
       merge_(members_.emplace(*saved_).follow(last_));
     }
@@ -61,19 +62,22 @@ class ConfigWatch {
     if (is_written) saved_.emplace(members);
   }
 
-  // It goes by the text, since a new file may have the old one's time. The first look always loads, since the
-  // file may have changed while the daemon was starting.
+  // A new file may have the old one's time, or its text if it ends a membership for the second time. The
+  // first look always loads, since the file may have changed while the daemon was starting.
   std::optional<Change> read_if_changed() {
     try {
+      std::error_code gone;
+      const auto time = last_write_time(dir_ / cluster::kConfigFile, gone);  // never later than the text
       std::string text = read_file(dir_ / cluster::kConfigFile);
       std::optional<Change> change;
-      if (text != text_) {
+      if (text != text_ || (members_ && time != time_)) {
         cluster::Config config = cluster::parse_config(dir_, text);
         check_edit(last_, config);
         last_ = std::move(config);
         change = {last_, members_ ? members_->follow(last_) : MemberEdits()};
       }
       text_ = std::move(text);
+      time_ = time;
       failure_.clear();
       return change;
     } catch (const std::exception& error) {
@@ -87,9 +91,10 @@ class ConfigWatch {
   const cluster::Path dir_;
   const std::function<void(const cluster::Config&)> changed_;
   const std::function<void(const MemberEdits&)> merge_;
-  cluster::Config last_;  // these four are the side thread's while it reads
+  cluster::Config last_;  // these five are the side thread's while it reads
   std::optional<MembersFile> members_;
   std::optional<std::string> text_;
+  std::filesystem::file_time_type time_;
   std::string failure_;
   net::SideThread disk_;
   std::optional<MembersFile> saved_;

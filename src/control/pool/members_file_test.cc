@@ -26,13 +26,14 @@ struct Machine {
     last_write_time(disk / "cluster.toml", std::chrono::file_clock::from_sys(time));
     cluster::Config config{.dir = disk.path()};
     config.hosts.push_back(host);
-    MembersFile file(disk.path());
+    MembersFile file(disk.path(), first_ran);
     MemberEdits edits = file.follow(config);
     EXPECT_TRUE(file.save());
     return edits;
   }
 
-  TempFolder disk;
+  uint64_t first_ran = 0;
+  TempFolder disk{};
 };
 
 TEST(MembersFile, TakesNeitherAFirstFileNorAnOlderOneForAnEdit) {
@@ -53,19 +54,33 @@ TEST(MembersFile, TakesTheEndOfAnUnknownHostOnlyFromALaterFile) {
   EXPECT_EQ(machine.start_with_end(kThen + 2000, 2).at(kHost), MemberEdit(2, kThen + 2000, false));
 }
 
-// For these two, see journal/bugs/edits-of-members-that-were-missed.md.
-TEST(MembersFile, ExpectedToFailTakesAnEndThoughItsLastFileIsFromBeforeTheHostJoined) {
+TEST(MembersFile, TakesAnEndThoughItMissedTheFileThatHadTheMember) {
   const Machine machine;
   machine.start(false, kThen);
-  const MemberEdits edits = machine.start_with_end(kThen + 2000, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(edits.empty()), "");
+  for (const uint64_t written : {kThen + 2000, kThen + 4000}) {
+    const MemberEdits end{{kHost, {0, written, false}}};
+    EXPECT_EQ(machine.start_with_end(written, 0), end);
+    EXPECT_EQ(machine.start_with_end(written, 0), end);  // a restart does not renew it
+  }
 }
 
-TEST(MembersFile, ExpectedToFailAReadmissionThatOnlyDevicesOfTheLastReleaseSawOutlastsTheirUpgrade) {
-  const Machine manager, upgraded_device;
-  manager.start(true, kThen);
-  Policy policy{.members = manager.start(false, kThen + 2000)};
-  policy.merge_members(upgraded_device.start(true, kThen + 4000));
+TEST(MembersFile, TakesAFirstFileForAnEditOnlyIfItIsNewerThanTheMachine) {
+  const auto upgraded = [] { return Machine{.first_ran = kThen}; };
+  EXPECT_EQ(upgraded().start(true, kThen + 2000), (MemberEdits{{kHost, {0, kThen + 2000, true}}}));
+  EXPECT_EQ(upgraded().start_with_end(kThen + 2000, 0), (MemberEdits{{kHost, {0, kThen + 2000, false}}}));
+  EXPECT_EQ(upgraded().start(false, kThen + 2000), MemberEdits());
+  for (const uint64_t written : {kThen - 2000, kThen}) {
+    EXPECT_EQ(upgraded().start(true, written), MemberEdits());
+    EXPECT_EQ(upgraded().start_with_end(written, 0), MemberEdits());
+  }
+}
+
+// See journal/bugs/a-restored-file-readmits-nobody.md.
+TEST(MembersFile, ExpectedToFailACopyThatIsPutBackWithItsOldTimeReadmits) {
+  const Machine machine;
+  machine.start(true, kThen);
+  Policy policy{.members = machine.start(false, kThen + 2000)};
+  policy.merge_members(machine.start(true, kThen));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(policy.members.at(kHost).shuts_out(0)), "");
 }
 

@@ -282,7 +282,8 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk, running->manager().caught_up());
   };
   const auto merge = [&](const MemberEdits& edits) { running->merge(edits); };
-  const control::ConfigWatch watch(loop, config, follow, {config.managers[index].state, merge});
+  const control::ConfigWatch watch(loop, config, follow,
+                                   {config.managers[index].state, merge, /*first_ran=*/0});
   // Each new manager takes the last one's place, so the companion's reference stays good.
   const std::shared_ptr<void> beside =
       companion(loop, running->manager(), [&disk] { return disk.problem(); });
