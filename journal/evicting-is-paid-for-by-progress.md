@@ -24,5 +24,13 @@ empty itself, so places that were left in vain also lengthen a pause for that si
 ## In the simulation
 
 `tenure-sim --only-outages` has one worker fill the pool, and then stalls or restarts a device for 5 ms to 2 s. It bounds each insert's victims, and demands an answer through 400 ms.
-A first form demanded one through any outage. Five seeds of 300 were refused after 500 ms of a restart, as documented. The rules are not judged in the storm, where debts, drains and siblings all rightly cost victims, nor by the history check.
+A first form demanded one through any outage. Five seeds of 300 were refused after 500 ms of a restart, as documented. The rules are not judged in the storm, where debts, drains and siblings all rightly cost victims.
 With the insert's fixes taken out, and a ceiling that outlasts a stall, 92 of 300 seeds fail: most evict after the stall, and in three one insert ends 28 to 81 claims.
+
+## In the history check
+
+The long form's `brief_outages` stalls a device for 5 ms to 2 s, or restarts it, under caches whose demand is steady. `outages-cost-few-victims` allows an insert the documented allowance, doubled once,
+and four late victims: 34 claims for one block. `short-stalls-cost-no-answer` demands a grant through a stall of 300 ms.
+
+**Neither rule fails on 0.5.0.** They judged 184,000 and 350 of its inserts in six runs. A stall of 20 ms before each restart, as in the first report, did not help: the worst insert then ended 25 claims.
+The likely reason is that the report's cache had all its oldest claims on the device that went, where this load mixes them. So only doctored histories show that these two rules can fail, and the simulation is what guards the fixes.

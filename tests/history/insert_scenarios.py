@@ -57,6 +57,26 @@ def play_briefly(stage, _seconds):
     play_in_turn(stage, stage.seed, silence_a_device, roll_device_back, clone_host)
 
 
+def stall_a_device(turn):
+    with turn.paused("device", [turn.device.process], device=turn.index):
+        time.sleep(0.005 * 400 ** turn.random.random())  # up to 2 s
+
+
+def restart_a_slow_device(turn):
+    """One slow answer makes the workers more patient with it."""
+    with turn.paused("device", [turn.device.process], device=turn.index):
+        time.sleep(0.02)
+    time.sleep(0.1)
+    nemesis.restart_device(turn)
+
+
+def play_brief_outages(stage, seconds):
+    """One at a time, in the part of each period when every cache wants all that it can get."""
+    for period in range(round(seconds / PERIOD)):
+        stage.sleep_until(3 * EASE)
+        play_in_turn(stage, f"{stage.seed} {period}", *[restart_a_slow_device, stall_a_device] * 3)
+
+
 def play_inserts(stage, seconds):
     """A period of calm, one of single faults, and then the deck until the next calm."""
     plays = [

@@ -16,7 +16,7 @@ BASIC_TOPICS = ("ownership", "contents", "fencing", "recovery", "offers", "reque
 BASIC_TOPICS += ("bytes", "batches", "reserves")
 QUICK_TOPICS = (*BASIC_TOPICS, "inserts", "copies")
 TOPICS = (*BASIC_TOPICS, "membership", "silence", "quotas", "placed_offers", "cancelling", "budget", "brim")
-TOPICS += ("tenants", "reports", "outages", "upkeep", "shares", "inserts", "copies")
+TOPICS += ("tenants", "reports", "outages", "upkeep", "shares", "inserts", "copies", "brief_outages")
 
 
 def promise(check):

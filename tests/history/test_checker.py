@@ -2231,6 +2231,24 @@ def take_empties_a_silent_device(s, bad):
     s.a.insert(9, victims=victims, late=True)
 
 
+@story("outages-cost-few-victims")
+def restart_empties_a_cache(s, bad):
+    start_caching(s, s.a)
+    victims = [s.a.claim(block % 8) for block in range(34 + bad)]
+    s.wait(5)
+    s.fault("kill", "device", 0.4, meanwhile=True, device=0)
+    s.a.insert(9, victims=victims)
+
+
+@story("short-stalls-cost-no-answer")
+def refused_in_a_short_stall(s, bad):
+    start_caching(s, s.a)
+    victim = s.a.claim(1)
+    s.wait(5)
+    s.fault("pause", "device", 0.2, meanwhile=True, device=0)
+    s.a.insert(*[2] * (not bad), victims=[victim], timeout=3)
+
+
 @story("late-is-true")
 def overdue_device_is_not_late(s, bad):
     claim = s.a.claim(1)

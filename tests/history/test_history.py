@@ -260,6 +260,15 @@ def test_inserts_into_a_full_pool_keep_every_promise(configure, tmp_path, shape)
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("shape", INSERTING, ids=name)
+def test_brief_outages_under_full_caches_keep_every_promise(configure, tmp_path, shape):
+    make = functools.partial(insert_scenarios.InsertStage, weights=shape[4])
+    how = {"make": make, "play": insert_scenarios.play_brief_outages}
+    missed = exercise(configure, tmp_path / "history", shape, 112, **how)
+    assert not missed.intersection([*ALWAYS_EXERCISED, *all_promises(["brief_outages"])])
+
+
+@pytest.mark.long
 def test_recorders_that_are_started_by_hand(configure, tmp_path):
     """The commands for separate machines, here all on one."""
     cluster = configure(hosts=2, size="256MiB", devices=2, transport="tcp").start()
