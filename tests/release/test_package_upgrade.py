@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from harness import ROOT, run
+from harness import ROOT, is_running, run, wait_until
+from tenure.cache import Cache
 
 LIB = "usr/lib/x86_64-linux-gnu"
 
@@ -58,3 +59,24 @@ def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is
             version: version,
         }
     assert libraries_after("--remove", "tenure") == {}
+
+
+@pytest.mark.release_only
+def test_removing_the_package_ends_a_keeper_that_the_agent_has_started(configure, tmp_path):
+    unshare = ["unshare", "--user", "--map-root-user", "--mount"]
+    if run(*unshare, "true", check=False).returncode != 0:
+        pytest.skip("it needs namespaces")
+    cluster = configure(hosts=1).start()
+    with Cache(cluster.dir, 0, timeout=60) as cache:
+        assert cache.set("key", b"value")
+        keeper = cache.stats().keeper_pid
+    cluster.agents[0].stop()  # all that systemd does under the unit's KillMode=process
+    (tmp_path / "systemctl").symlink_to(shutil.which("true"))
+    script = f"""
+        mount -t tmpfs none /run && mkdir -p /run/systemd/system && ln -s {cluster.runtime} /run/tenure &&
+        PATH={tmp_path}:$PATH sh {ROOT}/packaging/debian/prerm "$0"
+    """
+    run(*unshare, "sh", "-c", script, "upgrade")
+    assert is_running(keeper) and (cluster.runtime / "host-0.cache.sock").exists()
+    run(*unshare, "sh", "-c", script, "remove")
+    wait_until(lambda: not is_running(keeper))
