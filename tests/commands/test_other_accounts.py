@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import tenure
-from harness import remove_live
+from harness import TENURE, Daemon, remove_live, wait_until
 from tenure.cache import Cache
 from values import spawn_user
 
@@ -100,3 +100,21 @@ def test_the_account_that_made_a_cluster_in_roots_folder_is_no_stranger(configur
     for path in (cluster.dir / owned, cluster.runtime):
         os.chown(path, STRANGER, STRANGER)
     assert cluster.connect().claim(1).release()
+
+
+@needs_root
+def test_a_keeper_outside_the_agents_group_does_not_admit_its_own(configure, tmp_path):
+    cluster = configure(hosts=1).start()
+    socket = cluster.runtime / "host-0.sock"
+    os.chown(socket, -1, STRANGER)
+    powerless = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", "--pdeathsig=KILL"]
+    keeper = Daemon([*powerless, TENURE, "cache", "--socket", socket], tmp_path / "keeper.out")
+    keeper.start()
+    try:
+        wait_until(lambda: "serving head" in keeper.said())
+        with Cache(cluster.dir, 0, timeout=60) as cache:
+            assert cache.set("key", b"value")
+        files = [socket.with_suffix(f".cache.{end}") for end in ("sock", "index", "lock", "service")]
+        assert [stat.S_IMODE(file.stat().st_mode) for file in files] == [0o600] * 4
+    finally:
+        keeper.kill()

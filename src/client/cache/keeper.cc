@@ -40,8 +40,10 @@ void share_like(const Path& agent_socket, const Path& path) {
   struct stat agent {};
   checked(stat(agent_socket.c_str(), &agent), "cannot find " + agent_socket.string());
   // Only root can give a file to another user, and only a member to a group.
-  std::ignore = chown(path.c_str(), -1, agent.st_gid);
-  checked(chmod(path.c_str(), agent.st_mode & 0666), "cannot share " + path.string());
+  const bool has_group = chown(path.c_str(), -1, agent.st_gid) == 0;
+  mode_t mode = agent.st_mode & 0666;
+  if (!has_group) mode = (mode & ~S_IRWXG) | (mode & S_IRWXO) << 3;  // its own group are anybody
+  checked(chmod(path.c_str(), mode), "cannot share " + path.string());
   std::ignore = chown(path.c_str(), agent.st_uid, -1);
 }
 
