@@ -293,7 +293,9 @@ def test_a_stopped_pool_keeps_no_more_than_its_part_of_a_cgroup(configure, cgrou
 @pytest.mark.xfail(reason="neither can read what the other has promised", raises=AssertionError)
 def test_devices_that_cannot_see_each_other_divide_their_cgroup(configure, cgroup):
     first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))
-    first.set_config("device", 0, memory=str(first.runtime / "hidden" / "memory"))
+    argv = second.devices[0].argv
+    script = argv.index("-c") + 1
+    argv[script] = f"mount -t tmpfs none /dev/shm && {argv[script]}"  # as in a container
     claim = first.start().connect(0).claim(160, timeout=30)
     assert device_of(second.start())["capacity"] < 256 - len(claim.blocks)
 
