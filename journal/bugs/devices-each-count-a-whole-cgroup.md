@@ -19,6 +19,14 @@ A model saw by reading that two pools in one cgroup, or on one tmpfs, still coun
 - **Cost.** A pool that wants over half of a tmpfs or cgroup shrinks when a second one starts, until that one's memory is freed. Each device lists those folders four times a second.
 - **Tests.** `test_devices_of_two_pools_divide_their_cgroup_and_keep_what_they_have_granted`, and the one after it.
 
-**Left.** A device cannot see another pool's that is of 0.5.0, runs under another account, or has its file elsewhere or in another container. It counts only what those have written, as for any other program.
-`test_devices_that_cannot_see_each_other_divide_their_cgroup` is expected to fail. A list of paths would find the files that lie elsewhere, and was not built. Two containers share only the cgroup's count of use,
+## Memory that lies elsewhere
+
+- **How it showed.** With one pool's `memory` outside its runtime folder, a second pool offered the memory of 160 blocks that the first had granted.
+- **Fix.** Such a device leaves a note in its default runtime folder that names the file. `Accounts` decides which folders and notes to believe, in place of a second test of ownership.
+- **Not chosen.** A symbolic link called `.memory`, which commands would take for a memory to guard or free.
+- **Cost.** Such a device makes its default runtime folder even if `runtime` names another. The note is written only at a start.
+- **Test.** `test_devices_of_two_pools_divide_their_cgroup_wherever_their_memory_is`.
+
+**Left.** A device cannot see another pool's that is of 0.5.0, runs under another account, or is in another container. It counts only what those have written, as for any other program.
+`test_devices_that_cannot_see_each_other_divide_their_cgroup` is expected to fail. Another account's figures would let any local user shrink a pool. Two containers share only the cgroup's count of use,
 which could show a promise only if each device took its whole capacity at its start.

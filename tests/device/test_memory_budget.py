@@ -290,6 +290,17 @@ def test_a_stopped_pool_keeps_no_more_than_its_part_of_a_cgroup(configure, cgrou
     wait_until(lambda: 80 < device_of(second)["capacity"] < 128)
 
 
+@pytest.mark.parametrize("moved", [[0], [1], [0, 1]], ids=["first", "second", "both"])
+def test_devices_of_two_pools_divide_their_cgroup_wherever_their_memory_is(configure, cgroup, moved):
+    first, second = pools = [pool_in_a_cgroup(configure, cgroup) for _ in range(2)]
+    for index in moved:
+        pools[index].set_config("device", 0, memory=str(first.runtime / "elsewhere" / str(index)))
+    claim = first.start().connect(0).claim(160, timeout=30)
+    assert device_of(second.start())["capacity"] < 256 - len(claim.blocks)
+    claim.release(timeout=30)
+    wait_until(lambda: all(80 < device_of(cluster)["capacity"] < 128 for cluster in pools))
+
+
 @pytest.mark.xfail(reason="neither can read what the other has promised", raises=AssertionError)
 def test_devices_that_cannot_see_each_other_divide_their_cgroup(configure, cgroup):
     first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))

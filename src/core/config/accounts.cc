@@ -45,6 +45,11 @@ bool Accounts::find(const Path& folder) const {
                                        name.string(), kConfigFile));
 }
 
+bool Accounts::has(const Path& folder) const {
+  struct stat found {};
+  return lstat(folder.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && trusts(found, folder);
+}
+
 std::optional<std::string> Accounts::read(const Path& file) const {
   const Fd folder(open(file.parent_path().c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   const Fd opened(

@@ -17,6 +17,8 @@ class Accounts {
 
   // Whether there is such a folder. Throws std::runtime_error if it is a stranger's.
   bool find(const std::filesystem::path& folder) const;
+  // Whether there is such a folder, and it is neither a stranger's nor a symbolic link.
+  bool has(const std::filesystem::path& folder) const;
   // The start of a small file. None unless it is a plain one, and neither it nor its folder a stranger's.
   std::optional<std::string> read(const std::filesystem::path& file) const;
 

@@ -29,6 +29,7 @@ constexpr std::string_view kPortsFormat = "tenure-ports-1";
 // Two notes that name each other's folder.
 constexpr std::string_view kRuntimeNote = ".runtime";
 constexpr std::string_view kHomeNote = "home";
+constexpr std::string_view kPlaceSuffix = ".place";  // of a note that names a device's memory
 constexpr std::string_view kNoteFormat = "tenure-path-1 ";
 constexpr Duration kPickerPatience = 5s;
 constexpr unsigned kFirstPort = 10'240;  // browsers refuse some lower ones
@@ -127,20 +128,36 @@ Path default_runtime_folder(const Path& dir) {
   return runtime;
 }
 
-std::vector<Path> own_memories_on_machine() {
-  std::vector<Path> files;
+void list_memory(const Config& config, unsigned index) try {
+  const Path runtime = default_runtime_folder(config.dir);
+  const Path note = runtime / fmt::format("device-{}{}", index, kPlaceSuffix);
+  const Path& memory = config.device(index).memory;
+  if (memory.parent_path() == runtime && memory.extension() == ".memory") {
+    remove(note);
+  } else {
+    make_runtime_folder({.dir = config.dir, .runtime = runtime});
+    write_note(note, memory);
+  }
+} catch (const std::runtime_error&) {  // it then counts as any other program
+}
+
+std::vector<ListedMemory> own_memories_on_machine() {
+  const Accounts own = Accounts::owning({});
+  std::vector<ListedMemory> listed;
   std::error_code gone;
   for (fs::directory_iterator folder(kTmpfs, gone), end; folder != end; folder.increment(gone)) {
-    struct stat status {};
-    if (!folder->path().filename().string().starts_with(kPrefix) ||
-        lstat(folder->path().c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
-        status.st_uid != geteuid() || (status.st_mode & S_IWOTH) != 0)
-      continue;
-    for (fs::directory_iterator file(*folder, gone); file != end; file.increment(gone)) {
-      if (file->path().extension() == ".memory" && file->is_regular_file(gone)) files.push_back(*file);
+    if (!folder->path().filename().string().starts_with(kPrefix) || !own.has(*folder)) continue;
+    for (fs::directory_iterator entry(*folder, gone); entry != end; entry.increment(gone)) {
+      Path file = *entry;
+      if (file.extension() == kPlaceSuffix) {
+        file = parse_note(own.read(file).value_or(""));
+      } else if (file.extension() != ".memory") {
+        continue;
+      }
+      if (is_regular_file(file, gone)) listed.push_back({*folder, std::move(file)});
     }
   }
-  return files;
+  return listed;
 }
 
 void tie_runtime_folder(const Path& dir, const Path& runtime) {

@@ -27,8 +27,15 @@ Path home_of(const Path& runtime, const Accounts& accounts);
 // Whether a cluster that keeps its files there has a process or a memory, and so may have claims.
 bool is_in_use(const Path& runtime);
 
-// The files of memory in those default runtime folders that this account has.
-std::vector<Path> own_memories_on_machine();
+// Lets own_memories_on_machine find that device's memory wherever it is, if /dev/shm can be written.
+void list_memory(const Config& config, unsigned index);
+
+struct ListedMemory {
+  Path runtime;  // the default runtime folder that has the file, or names it
+  Path file;
+};
+// Those of this account's clusters. A file may be named more than once.
+std::vector<ListedMemory> own_memories_on_machine();
 
 // For `up`. Throws if the daemons that it would start could take the place of others than its own: those of
 // the cluster that the folder was copied from, of one that was moved away from it, or any started by hand.

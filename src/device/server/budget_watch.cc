@@ -83,12 +83,16 @@ std::vector<BudgetWatch::Neighbour> BudgetWatch::neighbours() const {
     found.push_back({memory, wanted_by(index), device::kept_promise(memory)});
   }
   const std::filesystem::path& own = config_.devices[index_].memory;
-  const std::vector<std::filesystem::path> all = cluster::own_memories_on_machine();
+  const std::vector<cluster::ListedMemory> all = cluster::own_memories_on_machine();
+  const auto listed = std::ranges::find(all, own, &cluster::ListedMemory::file);
   // Other pools make no room for a device that they cannot see, so it would be left with none.
-  if (std::ranges::count(all, own) == 0) return found;
-  for (const std::filesystem::path& memory : all) {
-    if (memory.parent_path() == own.parent_path() ||
-        std::ranges::count(found, memory, &Neighbour::memory) > 0)
+  if (listed == all.end()) return found;
+  for (const auto& [runtime, memory] : all) {
+    const auto is_it = [&file = memory](const std::filesystem::path& other) {
+      std::error_code gone;
+      return equivalent(file, other, gone);
+    };
+    if (runtime == listed->runtime || is_it(own) || std::ranges::any_of(found, is_it, &Neighbour::memory))
       continue;
     const device::Appetite appetite = device::kept_appetite(memory);
     if (appetite.wanted == 0) continue;
