@@ -120,7 +120,9 @@ void Bequest::follow_clears() {
 
 // A keeper may begin to listen after its head has been passed over.
 void Bequest::follow_roll() {
-  const std::vector<Head> before = std::exchange(on_the_roll_, load_roll(lines_).others);
+  Roll roll = load_roll(lines_);
+  roll_is_whole_ = roll.is_whole;
+  const std::vector<Head> before = std::exchange(on_the_roll_, std::move(roll.others));
   for (const Head head : on_the_roll_) {
     if (!takes_account_ && !heirs_.contains(head) && !std::ranges::binary_search(before, head))
       heirs_[head].ticket = new_ticket();
@@ -239,19 +241,35 @@ void Bequest::take_account() {
   }
   if (std::ranges::any_of(heirs_, [](const auto& heir) { return heir.second.ticket != 0; })) return;
   next_round_.reset();
+  for (const auto& [head, share] : shares_) {
+    // Otherwise its keeper may only be slow, or restarting.
+    if (roll_is_whole_ && !std::ranges::binary_search(on_the_roll_, head))
+      will_->take_account({.lost = share.values});
+  }
   const MutexLock lock(news_->mutex);
   news_->outcome = will_->tally();
 }
 
-void Bequest::take_receipt(const Delivery& receipt, ByteView declines) {
-  const auto found = heirs_.find(receipt.from.head);
-  if (found == heirs_.end() || found->second.ticket != receipt.ticket || !next_round_ || !will_) return;
+void Bequest::take_receipt(const Delivery& letter, ByteView note) {
+  const auto found = heirs_.find(letter.from.head);
+  if (found == heirs_.end() || found->second.ticket != letter.ticket || !next_round_ || !will_) return;
   if (!found->second.has_answered) next_round_ = clock_;
   found->second = {.next_try = found->second.next_try, .listens = true, .has_answered = true};
-  if (takes_account_ && declines.size() == sizeof(uint32_t)) will_->note_evicted(read_as<uint32_t>(declines));
-  // So its blocks go back, and the operator sees progress.
-  for (const EntryRef taken : will_->settle(found->first, read_all<Decline>(declines)))
-    index_.withdraw(taken);
+  Share& share = shares_[found->first];
+  if (const uint64_t index = read_as<Receipt>(note).index; index != 0) {
+    const uint64_t before = std::exchange(share.index, index);
+    if (before != 0 && before != index) will_->take_account({.lost = std::exchange(share.values, 0)});
+  }
+  const ByteView contents = note.subspan(sizeof(Receipt));
+  if (takes_account_) {
+    if (contents.size() == sizeof(Account)) will_->take_account(read_as<Account>(contents));
+    shares_.erase(found->first);
+  } else {
+    for (const EntryRef taken : will_->settle(found->first, read_all<Decline>(contents))) {
+      index_.withdraw(taken);  // so its blocks go back, and the operator sees progress
+      ++share.values;
+    }
+  }
   advance();
 }
 

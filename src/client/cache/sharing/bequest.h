@@ -43,7 +43,7 @@ class Bequest {
   const std::shared_ptr<BequestNews>& news() const { return news_; }
   // It may turn the loop.
   void step();
-  void take_receipt(const Delivery& receipt, ByteView declines);
+  void take_receipt(const Delivery& letter, ByteView note);
 
  private:
   struct Candidate {
@@ -60,6 +60,12 @@ class Bequest {
     int unheard = 0;            // the tries since a device last took a letter for it
     bool listens = false;       // one has at some time
     bool has_answered = false;  // until then, and once it has fallen silent, its batch is empty
+  };
+
+  // What an heir has taken, and has yet to account for.
+  struct Share {
+    uint64_t index = 0;
+    uint32_t values = 0;
   };
 
   void advance();
@@ -80,9 +86,11 @@ class Bequest {
   std::future<std::unique_ptr<Will>> drafted_;  // on another thread, since this one must go on answering
   std::unique_ptr<Will> will_;
   std::map<Head, Candidate> heirs_;
+  std::map<Head, Share> shares_;
   std::map<NamespaceId, ClearEpoch> epochs_;
   std::vector<Head> on_the_roll_;
-  Instant look_again_at_{};     // at those two
+  bool roll_is_whole_ = false;
+  Instant look_again_at_{};     // at the epochs and the roll
   bool takes_account_ = false;  // the last round is over
   Instant stepped_at_ = lines_.loop().now();
   // It stands while no device answers, or the keeper cannot give back the blocks that have been emptied.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "client/cache/sharing/bequest.h"
 #include "client/cache/sharing/epochs.h"
@@ -30,10 +31,10 @@ bool is_sound(std::span<const Heirloom> values) {
   return values.size() <= kMostAsked;
 }
 
-void send_receipt(Lines& lines, size_t device, const Delivery& offer, ByteView contents) {
+void send_receipt(Lines& lines, size_t device, const Delivery& offer, Receipt front, ByteView contents) {
   const DeviceSet prompt = lines.prompt();
   if (prompt.none()) return;
-  Bytes receipt = copy_of(bytes_of(Ask{Errand::kReceipt}));
+  Bytes receipt = copy_of(bytes_of(front));
   append(receipt, contents);
   lines.send(prompt[device] ? device : *members(prompt).begin(), Op::kLetter,
              write_letter({.ticket = offer.ticket, .to = offer.from}, receipt));
@@ -84,8 +85,9 @@ class Heir::Intake {
     publish();
     std::vector<Decline> declined;
     for (size_t place = 0; place < offer_.values.size(); ++place) {
-      if (find(place)) {
+      if (const std::optional<Location> copy = find(place)) {
         estate_.taken.push_back(offer_.values[place].hash);
+        for (const PermitRun& run : copy->runs) estate_.samples[run.permit.era] = run;
       } else {
         declined.push_back({static_cast<uint16_t>(place), causes_[place]});
       }
@@ -253,14 +255,20 @@ Heir::Estate& Heir::estate_for(const Offer& offer) {
   return estate;
 }
 
-uint32_t Heir::count_evicted(Estate& estate) const {
-  // Others have been deleted, or passed on again.
-  const uint64_t most = index_.header().evictions - estate.evictions_before;
-  if (most == 0) return 0;
+// Values may also have been deleted, or passed on again, which is no loss.
+Account Heir::account_for(Estate& estate, const Lines& lines) const {
+  const auto has_ended = [&lines](const PermitRun& run) { return !lines.place_of(run); };
+  const uint64_t evictions = index_.header().evictions - estate.evictions_before;
+  const bool has_lost_any = std::ranges::any_of(estate.samples | std::views::values, has_ended);
+  if (evictions == 0 && !has_lost_any) return {};
   std::ranges::sort(estate.taken);  // since an offer may be repeated
-  const auto is_gone = [this](const KeyHash& hash) { return !index_.find({hash}, Duration::max()); };
   estate.taken.erase(std::ranges::unique(estate.taken).begin(), estate.taken.end());
-  return std::min<uint64_t>(most, std::ranges::count_if(estate.taken, is_gone));
+  const auto gone = static_cast<uint32_t>(std::ranges::count_if(estate.taken, [&](const KeyHash& hash) {
+    const std::optional<Location> copy = index_.find({hash}, Duration::max());
+    return !copy || std::ranges::any_of(copy->runs, has_ended);  // the keeper may have yet to notice
+  }));
+  const auto evicted = static_cast<uint32_t>(std::min<uint64_t>(evictions, gone));
+  return {evicted, has_lost_any ? gone - evicted : 0};
 }
 
 void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
@@ -283,13 +291,15 @@ void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
 void Heir::decline(Lines& lines, size_t device, const Delivery& letter, ByteView note) {
   std::vector<Decline> all(std::min((note.size() - sizeof(OfferTerms)) / sizeof(Heirloom), kMostAsked));
   for (uint16_t place = 0; Decline & each : all) each = {place++, Decline::kNoRoom};
-  send_receipt(lines, device, letter, bytes_of_all(all));
+  send_receipt(lines, device, letter, {}, bytes_of_all(all));
 }
 
 void Heir::answer(const Offer& offer, Lines& lines) {
+  const Receipt front{.index = index_.header().id};
   if (offer.terms.resort() == Resort::kAccount)
-    return send_receipt(lines, offer.device, offer.letter, bytes_of(count_evicted(estate_for(offer))));
-  send_receipt(lines, offer.device, offer.letter, bytes_of_all(Intake(*this, lines, offer).run()));
+    return send_receipt(lines, offer.device, offer.letter, front,
+                        bytes_of(account_for(estate_for(offer), lines)));
+  send_receipt(lines, offer.device, offer.letter, front, bytes_of_all(Intake(*this, lines, offer).run()));
 }
 
 void Heir::run(const std::stop_token& stop) {

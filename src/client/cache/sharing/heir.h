@@ -38,11 +38,12 @@ class Heir {
     Instant began = Instant::max();  // when the holder's clock did, by this host's
     uint64_t evictions_before = 0;
     std::vector<KeyHash> taken;
+    std::map<uint64_t, PermitRun> samples;  // of where they lay, by era
   };
   class Intake;
 
   Estate& estate_for(const Offer& offer);
-  uint32_t count_evicted(Estate& estate) const;
+  Account account_for(Estate& estate, const Lines& lines) const;
   void answer(const Offer& offer, Lines& lines);
   void run(const std::stop_token& stop);
 

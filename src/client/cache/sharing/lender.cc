@@ -124,7 +124,7 @@ class Desk : private Lines::Reader {
     if (errand == Errand::kInherit) {
       is_leaving_ ? Heir::decline(lines_, device, delivery, bytes) : heir_.offer(device, delivery, bytes);
     } else if (errand == Errand::kReceipt && bequest_) {
-      bequest_->take_receipt(delivery, bytes.subspan(sizeof(Ask)));
+      bequest_->take_receipt(delivery, bytes);
     } else if (delivery.from.box != kKeepersBox) {
       asks_.add(device, delivery, bytes);
       answer_asks();

@@ -19,7 +19,7 @@ enum class Errand : uint64_t {
   kGet,
   kErase,
   kInherit,     // see OfferTerms
-  kReceipt,     // its answer. Declines follow
+  kReceipt,     // its answer
   kCheckHints,  // they named the receiver, which lacked these keys. It gets no answer
 };
 
@@ -43,7 +43,7 @@ enum class Resort : uint8_t {
   kEvict,  // older values
   kNone,
   kDemand,   // its fair share of the pool, as a set does
-  kAccount,  // no values follow. The receipt is the number (4 bytes) of those taken that were evicted since
+  kAccount,  // no values follow. The receipt has an Account
 };
 
 // The tickets of a bequest's offers have this in common, unless a keeper of 0.5.0 sends them.
@@ -70,6 +70,19 @@ struct Heirloom {
   NamespaceId space{};
   uint64_t size = 0;
   Duration idle{};  // since its last use
+};
+
+// In place of an Ask. Declines follow, or an Account.
+struct Receipt {
+  Errand errand = Errand::kReceipt;
+  uint64_t index = 0;  // the id of the heir's, or 0. What it took into another has gone with that
+};
+static_assert(sizeof(Receipt) == sizeof(Ask));
+
+// How many of the values that an heir took are no longer there.
+struct Account {
+  uint32_t evicted = 0;
+  uint32_t lost = 0;  // by a fence, or with a device
 };
 
 // An heirloom that was not taken.

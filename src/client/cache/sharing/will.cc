@@ -125,11 +125,13 @@ void Will::give_up_on(Head head) {
   has_lost_an_heir_ = true;
 }
 
-void Will::note_evicted(uint32_t count) {
-  count = std::min(count, tally_.passed_on);
-  tally_.passed_on -= count;
-  tally_.without_room += count;
-  tally_.evicted += count;
+void Will::take_account(Account account) {
+  const uint32_t evicted = std::min(account.evicted, tally_.passed_on);
+  const uint32_t lost = std::min(account.lost, tally_.passed_on - evicted);
+  tally_.passed_on -= evicted + lost;
+  tally_.without_room += evicted;
+  tally_.evicted += evicted;
+  tally_.out_of_reach += lost;
 }
 
 Will::Verdict Will::end_round(Duration now, bool more_heirs) {

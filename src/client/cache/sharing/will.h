@@ -55,7 +55,7 @@ class Will {
   void take_back_from(Head head);
   void give_up_on(Head head);
   // So many of the values that were passed on have had to go after all.
-  void note_evicted(uint32_t count);
+  void take_account(Account account);
 
   struct Verdict {
     std::optional<Duration> pause;  // before the next round, if there is one

@@ -209,7 +209,7 @@ Survival drain_full_pool(uint64_t size, BlockCount blocks, Trouble trouble = Tro
   });
   drain.run(will);
   EXPECT_EQ(has_demanded, trouble >= Trouble::kHalfDrained);
-  will.note_evicted(heir.index->header().evictions);
+  will.take_account({.evicted = static_cast<uint32_t>(heir.index->header().evictions)});
   EXPECT_EQ(will.tally().passed_on, heir.store->values());
   EXPECT_EQ(will.tally().without_room + will.tally().out_of_reach, values.size() - heir.store->values());
   std::ranges::sort(values, std::greater(), &Will::Value::used);
