@@ -214,27 +214,9 @@ def test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member(config
     assert (counts["dropped_without_room"], counts["dropped_out_of_reach"]) == (2, 0)
 
 
-@pytest.mark.xfail(reason="an heir owns up only to what it has evicted", raises=AssertionError)
-def test_a_value_that_its_heir_loses_by_a_fence_does_not_count_as_passed_on(configure, open_cache):
-    cluster = start_members(configure)
-    leaver, small, silent = (
-        open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=blocks * BLOCK)
-        for head, blocks in enumerate([8, 2, 8])
-    )
-    assert small.set("own", bytes(BLOCK)) and silent.set("other", VALUE)
-    assert all(leaver.set_many((key, bytes(BLOCK)) for key in "ab"))
-    with keeper_paused(silent):
-        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        wait_until(lambda: leaver.stats().values == 1)
-        cluster.tenure("fence", 1)
-        cluster.wait_attached()
-    counts = cluster.json("host", "drain", 0)["cache"]
-    kept = silent.get_many(["a", "b"]).count(bytes(BLOCK))
-    assert counts["passed_on"] == kept
-
-
-def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
-    cluster = start_members(configure)
+@contextlib.contextmanager
+def drain_held_after_one_value(cluster, open_cache):
+    """Host 1 has taken one of host 0's three values, and the others wait for host 2, which is paused."""
     leaver, small, silent = (
         open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=blocks * BLOCK)
         for head, blocks in enumerate([8, 2, 8])
@@ -244,6 +226,47 @@ def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
     with keeper_paused(silent):
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
         wait_until(lambda: leaver.stats().values == 2)
+        yield leaver, small
+
+
+@pytest.mark.parametrize("fault", ["fenced", "killed", "gone", "restarted"])
+def test_only_what_an_heir_still_holds_counts_as_passed_on(configure, open_cache, fault):
+    cluster = start_members(configure)
+    with drain_held_after_one_value(cluster, open_cache) as (_, heir):
+        pid = heir.stats().keeper_pid
+        if fault == "fenced":
+            cluster.tenure("fence", 1)
+            wait_until(lambda: heir.stats().values == 0)
+        elif fault == "gone":
+            heir.close()
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: not cluster.host(1)["workers"])
+        else:
+            os.kill(pid, signal.SIGKILL if fault == "killed" else signal.SIGTERM)
+            wait_until(lambda: (stats := heir.stats()) and stats.keeper_pid != pid)
+        if fault != "gone":
+            wait_until(lambda: heir.set("again", b"value"))  # so it listens
+    counts = cluster.json("host", "drain", 0, "--wait", "3m")["cache"]
+    lost = 0 if fault == "restarted" else 1
+    assert (counts["passed_on"], counts["dropped_out_of_reach"], sum(counts.values())) == (3 - lost, lost, 3)
+
+
+@pytest.mark.xfail(
+    reason="the next keeper does not know which values it has inherited", raises=AssertionError
+)
+def test_what_an_heir_loses_after_its_keepers_restart_does_not_count_as_passed_on(configure, open_cache):
+    cluster = start_members(configure)
+    with drain_held_after_one_value(cluster, open_cache) as (_, heir):
+        restart_keeper(cluster, heir)
+        cluster.tenure("fence", 1)
+        wait_until(lambda: heir.stats().values == 0)
+        wait_until(lambda: heir.set("again", b"value"))
+    assert cluster.json("host", "drain", 0, "--wait", "3m")["cache"]["passed_on"] == 2
+
+
+def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
+    cluster = start_members(configure)
+    with drain_held_after_one_value(cluster, open_cache) as (leaver, _):
         restart_keeper(cluster, leaver)
     counts = cluster.json("host", "drain", 0)["cache"]
     assert counts["passed_on"] == sum(counts.values()) == 3
