@@ -6,4 +6,4 @@
 - **Fix.** The hint counts only for a head that a device shows as attached and not drained.
 - **Cost.** An empty heir whose whole host is down gets 5 s. A running host whose head once had a keeper still gets 30 s, since nothing tells that from a restart.
 - **Test.** `test_a_drain_does_not_blame_a_host_that_has_been_drained_or_removed`.
-- **Open.** Such a running host is also blamed, even if it is no longer a member. No fix was tried. The expected failure is `test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member`.
+- **Not enough.** [A former member](a-former-member-holds-up-drains.md) was still waited for.

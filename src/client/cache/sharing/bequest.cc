@@ -65,6 +65,30 @@ std::vector<Head> those_that_may_claim(Lines& lines, std::vector<Head> heads) {
   return heads;
 }
 
+// Those whose membership one device shows to have ended.
+std::vector<Head> former_members(Lines& lines) {
+  std::vector<Head> heads;
+  const DeviceSet devices = lines.prompt_with(Feature::kMemberEdits);
+  if (devices.none()) return heads;
+  const size_t device = *members(devices).begin();
+  const Layout& layout = lines.layout(device);
+  constexpr size_t kEditBytes = kMaxHeads * sizeof(MemberEdit);
+  constexpr size_t kPolicyBytes = kMaxHeads * sizeof(PolicyRecord);
+  const std::array<Range, 2> ranges{
+      {{layout.member_edits.start, kEditBytes}, {layout.policy.start, kPolicyBytes}}};
+  const absl::Cleanup forget = [&] { lines.forget(&heads); };
+  lines.send(device, Op::kLoad, bytes_of(ranges), &heads, [&heads](const ReplyView& reply) {
+    if (reply.payload.size() != kEditBytes + kPolicyBytes) return;
+    for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
+      const auto policy = read_as<PolicyRecord>(reply.payload.subspan(kEditBytes), raw(head));
+      if (read_as<MemberEdit>(reply.payload, raw(head)).shuts_out(holder_of(policy.key_floor.value())))
+        heads.push_back(head);
+    }
+  });
+  lines.wait();
+  return heads;
+}
+
 }  // namespace
 
 DeviceSet devices_away(const Lines& lines) { return lines.in_pool() & ~lines.prompt() & ~lines.refusing(); }
@@ -118,9 +142,14 @@ void Bequest::follow_clears() {
   }
 }
 
-// A keeper may begin to listen after its head has been passed over.
+// A keeper may begin to listen after its head has been passed over. A former member's never will, though it
+// is on the roll while it runs.
 void Bequest::follow_roll() {
   Roll roll = load_roll(lines_);
+  for (const Head head : former_members(lines_)) {
+    std::erase(roll.others, head);
+    if (heirs_.contains(head)) heirs_[head].listens = false;
+  }
   roll_is_whole_ = roll.is_whole;
   const std::vector<Head> before = std::exchange(on_the_roll_, std::move(roll.others));
   for (const Head head : on_the_roll_) {
@@ -166,7 +195,11 @@ void Bequest::advance() {
       ++next;
       continue;
     }
-    if (heir.listens || std::ranges::binary_search(on_the_roll_, head)) will_->give_up_on(head);
+    if (heir.listens || std::ranges::binary_search(on_the_roll_, head)) {
+      will_->give_up_on(head);
+    } else if (!heir.batch.empty()) {
+      will_->take_back_from(head);
+    }
     next = heirs_.erase(next);
   }
   const auto has_batch = [](const Candidate& heir) { return !heir.batch.empty(); };

@@ -58,7 +58,7 @@ class Bequest {
     Instant next_try{};
     int tries = 0;
     int unheard = 0;            // the tries since a device last took a letter for it
-    bool listens = false;       // one has at some time
+    bool listens = false;       // one has at some time, and it is not known to be a former member
     bool has_answered = false;  // until then, and once it has fallen silent, its batch is empty
   };
 

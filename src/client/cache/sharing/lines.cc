@@ -85,6 +85,7 @@ class Lines::Line : private Link::Observer {
   bool awaits_credential() const { return !credential_ && !is_silent_for(all_.patience()); }
   bool listens() const { return listening_; }
   bool is_prompt() const { return listening_ && (awaited_.empty() || !is_silent_for(all_.patience())); }
+  bool has(Feature feature) const { return listening_ && link_->features().has(feature); }
   bool has_handlers() const {
     return std::ranges::any_of(awaited_, [](const Awaited& awaited) { return awaited.handler != nullptr; });
   }
@@ -238,6 +239,12 @@ void Lines::end() {
 DeviceSet Lines::prompt() const {
   DeviceSet found;
   for (const size_t device : members(in_pool_)) found[device] = lines_[device]->is_prompt();
+  return found;
+}
+
+DeviceSet Lines::prompt_with(Feature feature) const {
+  DeviceSet found;
+  for (const size_t device : members(prompt())) found[device] = lines_[device]->has(feature);
   return found;
 }
 

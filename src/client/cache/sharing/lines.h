@@ -62,7 +62,8 @@ class Lines {
   Head head() const { return grant_.head; }
   size_t devices() const { return grant_.devices.size(); }  // with those that have been removed
   DeviceSet in_pool() const { return in_pool_; }
-  DeviceSet prompt() const;                    // where it listens, and no reply is overdue
+  DeviceSet prompt() const;  // where it listens, and no reply is overdue
+  DeviceSet prompt_with(Feature feature) const;
   bool has_lost_any(DeviceSet devices) const;  // of its connections to them
   const Layout& layout(size_t device) const;
   uint64_t pool_bytes() const;
