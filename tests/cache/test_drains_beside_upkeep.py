@@ -192,8 +192,8 @@ def test_a_drain_does_not_blame_a_host_that_has_been_drained_or_removed(configur
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="it looks like a member that is between two keepers", raises=AssertionError)
-def test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member(configure, open_cache):
+@pytest.mark.parametrize("has_keeper", [False, True])
+def test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member(configure, open_cache, has_keeper):
     def is_shut_out():
         try:
             open_cache(cluster, shared=True).close()
@@ -207,7 +207,8 @@ def test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member(config
     assert former.set("own", VALUE)
     cluster.tenure("host", "drain", 0)  # by whose end its keeper has long made itself known
     cluster.tenure("quota", 0, "none")
-    stop_keeper(former)()
+    if not has_keeper:
+        stop_keeper(former)()
     with first_host_no_member(cluster):
         wait_until(is_shut_out)
         counts = cluster.json("host", "drain", 1, "--wait", "3m")["cache"]
