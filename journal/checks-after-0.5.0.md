@@ -147,4 +147,4 @@ The reviewer wrote these, and no other model has read them.
 The new tests on processes were read for races, and run under seeded stalls, all but that of `733282b1`. Forty cases also passed under ThreadSanitizer on two cores. Two faults showed, both the product's, so their tests were left as they are.
 
 - **A full pool's drain dropped more values while its own releases were held up.** Of 32, it dropped 1 with the leaver's link held for 0.5 s, 2 with 1.5 s and 3 with 5 s. `83eafcad` fixes that, with a test.
-- **A drain could end with no counts just after its keeper's restart.** The scene of `test_a_keeper_that_restarts_in_its_drain_counts_on` showed it in 2 of 40 stalled runs. No value was lost, and the same command had the counts 2 s later. `DrainReporter` sent the inherited report only at its first tick, by when the last block could be gone. With a wait for that report, none of 60 runs showed it. A keeper now sends it as it starts.
+- **A drain could end with no counts just after its keeper's restart.** The scene of `test_a_keeper_that_restarts_in_its_drain_counts_on` showed it in 2 of 40 stalled runs. No value was lost, and the same command had the counts 2 s later. `DrainReporter` sent the inherited report only at its first tick, by when the last block could be gone. With a wait for that report, none of 60 runs showed it. A keeper now sends it as it starts, which `test_a_keeper_reports_an_inherited_drain_before_it_releases_a_block` forces.

@@ -224,9 +224,10 @@ def drain_held_after_one_value(cluster, open_cache):
     )
     assert small.set("own", bytes(BLOCK)) and silent.set("other", VALUE)
     assert all(leaver.set_many((key, bytes(BLOCK)) for key in "abc"))
+    before = leaver.stats().values
     with keeper_paused(silent):
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        wait_until(lambda: leaver.stats().values == 2)
+        wait_until(lambda: leaver.stats().values == before - 1)
         yield leaver, small
 
 
@@ -271,6 +272,26 @@ def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
         restart_keeper(cluster, leaver)
     counts = cluster.json("host", "drain", 0)["cache"]
     assert counts["passed_on"] == sum(counts.values()) == 3
+
+
+def test_a_keeper_reports_an_inherited_drain_before_it_releases_a_block(configure, open_cache):
+    def is_the_report(link, frame):
+        if frame[4] == OPS["store"] and frame.endswith(struct.pack("<2I24x", 1, 1)):
+            tap.conditions = [("no requests", "worker", 0, None)]  # so nothing follows on another link
+        return bool(tap.conditions)
+
+    cluster = configure(hosts=3, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        private = open_cache(start_sharing(cluster))
+        assert private.set("key", bytes(BLOCK))
+        with drain_held_after_one_value(cluster, open_cache):
+            with (cluster.runtime / "host-0.cache.service").open() as service:
+                fcntl.flock(service, fcntl.LOCK_EX)  # so the keeper makes way, and no other starts
+                wait_until(lambda: cluster.status()["offered"] == 3)
+                assert private.delete("key")  # so the next one has an empty block at once
+                tap.traps.append(report := Trap(is_the_report, 0, 0))
+            report.wait()
+            assert cluster.host(0)["blocks"] == 3
 
 
 def test_a_drain_that_is_called_off_before_its_cache_has_counted_fails(configure, open_cache):
