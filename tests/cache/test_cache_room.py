@@ -10,7 +10,7 @@ import pytest
 
 from harness import BLOCK, wait_until, watch
 from keepers import first_block, index_of, keeper_paused
-from sharing import start_members
+from sharing import WAITS_FOR_HOLDERS, start_members
 from values import program
 
 
@@ -54,6 +54,22 @@ def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
     worker = cluster.connect(0)
     wait_until(lambda: b"a secret" not in worker.load(first_block(cluster) * BLOCK, BLOCK), timeout=10)
     assert holder.get("later") == b"value"
+
+
+def test_a_cleared_value_goes_though_it_was_inherited_while_a_device_was_away(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 1)
+    leaver, heir = (open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS) for head in range(2))
+    kept = open_cache(cluster, shared=True, namespace="kept", timeout=WAITS_FOR_HOLDERS)
+    assert kept.clear() and kept.set("key", b"value") and leaver.set("key", b"a secret")
+    assert heir.set("own", b"value")
+    cluster.devices[1].stop()
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: heir.stats().values == 3)
+    cluster.devices[1].start()
+    # A clear fails until the device is back, and its epoch may lie behind that of the other namespace.
+    wait_until(lambda: leaver.clear() and heir.stats().values == 1)
+    assert kept.get("key") == b"value"
 
 
 @pytest.mark.release_only

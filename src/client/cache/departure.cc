@@ -72,8 +72,8 @@ void Departure::step() {
   if (!since_) return;
   if (!bequest_ && store_.has_shared_values()) {
     if (store_.has_shared_writers()) return;
-    lender_.bequeath(
-        bequest_ = std::make_shared<BequestNews>(store_.shared_spaces(), reporter_.drain_id(), noted()));
+    lender_.bequeath(bequest_ = std::make_shared<BequestNews>(store_.shared_spaces(), store_.latest_epoch(),
+                                                              reporter_.drain_id(), noted()));
   }
   Will::Tally tally = noted();
   if (bequest_) {

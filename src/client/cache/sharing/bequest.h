@@ -12,10 +12,11 @@ namespace tenure::cache {
 
 // What a bequest tells the keeper's thread.
 struct BequestNews {
-  BequestNews(std::vector<NamespaceId> shared, uint32_t drain, const Will::Tally& earlier)
-      : spaces(std::move(shared)), id(drain), gone(earlier) {}
+  BequestNews(std::vector<NamespaceId> shared, ClearEpoch latest, uint32_t drain, const Will::Tally& earlier)
+      : spaces(std::move(shared)), latest_epoch(latest), id(drain), gone(earlier) {}
 
   const std::vector<NamespaceId> spaces;
+  const ClearEpoch latest_epoch;  // of any value, or 0
   const uint32_t id;
   // The keeper sets it each time that devices have answered behind its releases.
   std::atomic<bool> keeper_has_turned = false;

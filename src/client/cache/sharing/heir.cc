@@ -128,9 +128,9 @@ class Heir::Intake {
     }
   }
 
-  // No value that is offered has a later one. None unless every device has answered.
+  // No value that is offered has a later one. The holder's word stands unless every device has answered.
   ClearEpoch latest_epoch(NamespaceId space) {
-    const auto [known, is_new] = epochs_.try_emplace(space);
+    const auto [known, is_new] = epochs_.try_emplace(space, offer_.latest_epoch);
     if (is_new && lines_.prompt() == lines_.in_pool()) {
       lines_.compared(space).reset();
       const std::optional<ClearEpoch> epoch = Epochs(lines_, space).present();
@@ -275,6 +275,8 @@ void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
   const auto terms = read_as<OfferTerms>(note);
   std::vector<Heirloom> values = read_all<Heirloom>(note.subspan(sizeof terms));
   if (!is_sound(values)) return;
+  const ByteView rest = note.subspan(sizeof terms + values.size() * sizeof(Heirloom));
+  const ClearEpoch epoch = rest.size() == sizeof(ClearEpoch) ? read_as<ClearEpoch>(rest) : ClearEpoch{};
   try {
     if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Heir::run, this));
   } catch (const std::system_error&) {
@@ -283,7 +285,8 @@ void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
   const std::lock_guard lock(mutex_);
   // It keeps the place of the one that it repeats.
   const auto earlier = std::ranges::find(offers_, letter.from.head, &Offer::holder);
-  (earlier != offers_.end() ? *earlier : offers_.emplace_back()) = {device, letter, std::move(values), terms};
+  (earlier != offers_.end() ? *earlier : offers_.emplace_back()) = {device, letter, std::move(values), terms,
+                                                                    epoch};
   index_.header().inherits = 1;
   offered_.notify_one();
 }
@@ -296,9 +299,10 @@ void Heir::decline(Lines& lines, size_t device, const Delivery& letter, ByteView
 
 void Heir::answer(const Offer& offer, Lines& lines) {
   const Receipt front{.index = index_.header().id};
-  if (offer.terms.resort() == Resort::kAccount)
+  if (offer.terms.resort() == Resort::kAccount) {
     return send_receipt(lines, offer.device, offer.letter, front,
                         bytes_of(account_for(estate_for(offer), lines)));
+  }
   send_receipt(lines, offer.device, offer.letter, front, bytes_of_all(Intake(*this, lines, offer).run()));
 }
 

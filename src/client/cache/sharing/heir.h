@@ -30,6 +30,7 @@ class Heir {
     Delivery letter;
     std::vector<Heirloom> values;
     OfferTerms terms;
+    ClearEpoch latest_epoch{};
     Instant came_at = Instant::clock::now();
   };
   // What it has of one bequest.

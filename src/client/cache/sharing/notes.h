@@ -49,7 +49,8 @@ enum class Resort : uint8_t {
 // The tickets of a bequest's offers have this in common, unless a keeper of 0.5.0 sends them.
 constexpr uint32_t bequest_of(uint64_t ticket) { return ticket >> 32; }
 
-// In place of an Ask. Heirlooms follow. A keeper of 0.5.0 sends no time, and lets its heirs evict.
+// In place of an Ask. Heirlooms follow, and then an epoch than which none has a later, or 0. A keeper of
+// 0.5.0 sends no time or epoch, and lets its heirs evict.
 class OfferTerms {
  public:
   OfferTerms() = default;
