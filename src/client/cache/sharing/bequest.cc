@@ -227,7 +227,7 @@ bool Bequest::offer(Head head, Candidate& heir) {
     const Duration idle = std::max<Duration>(now - value.used, 0s);
     append(note, bytes_of(Heirloom{value.hash, value.space, value.size, idle}));
   }
-  append(note, bytes_of(news_->latest_epoch));
+  if (!heir.batch.empty()) append(note, bytes_of(news_->latest_epoch));
   // The heir may not listen at every device.
   const DeviceSet prompt = lines_.prompt();
   const size_t device = *std::next(members(prompt).begin(), heir.tries++ % static_cast<int>(prompt.count()));
