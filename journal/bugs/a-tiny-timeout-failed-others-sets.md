@@ -5,5 +5,5 @@
 - **Cause.** A claim lasted half the asking user's timeout. After one times out, the keeper makes none for anybody until its next tick, when the hasty user could come first again.
 - **Fix.** A claim gets at least 0.5 s, as under the default timeout.
 - **Cost.** When no device answers, the first set with a short timeout fails after all of it instead of half.
-- **What is left.** A set that times out on the keeper makes the other caches of its own process fail their sets until the keeper has greeted it again. Before the fix, that cost 1 set of 12. `HostAccess::lose_keeper` gives the keeper up for the whole process. No fix was tried. The expected failure is `test_a_set_that_times_out_fails_none_with_a_longer_timeout`.
-- **Test.** `test_a_tiny_timeout_cuts_no_claim_short`.
+- **Within one process,** a set that timed out on the keeper, or was interrupted, failed the other caches' sets until the keeper had answered a hello: 1 set of 12. The process now remembers the longest wait that was in vain. Only a call whose timeout is no longer fails at once. Any other says hello itself, [as after a restart](first-sets-failed-after-a-keepers-restart.md). So a paused keeper costs one wait for each longer timeout.
+- **Tests.** `test_a_tiny_timeout_cuts_no_claim_short` and `test_a_set_that_times_out_fails_none_with_a_longer_timeout`.

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BLOCK, wait_until, watch
-from keepers import keeper_paused
+from keepers import keeper_paused, restart_keeper
 from sharing import start_members, start_sharing
 from wiretap import Wiretap
 
@@ -87,12 +87,29 @@ def test_a_tiny_timeout_cuts_no_claim_short(configure, open_cache):
             wait_until(has_grown)
 
 
-@pytest.mark.xfail(reason="a process gives its keeper up for all of its caches", raises=AssertionError)
 def test_a_set_that_times_out_fails_none_with_a_longer_timeout(one_cluster, open_cache):
     patient, hasty = open_cache(one_cluster, timeout=600), open_cache(one_cluster, timeout=0.1)
     assert patient.set("first", b"value")
     with ThreadPoolExecutor() as pool, keeper_paused(patient):
         assert not hasty.set("hasty", b"value")
         stored = pool.submit(patient.set, "patient", b"value")
-        watch(stored.done, 30)
+        watch(stored.done, 1)
     assert stored.result()
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_the_first_sets_after_a_keepers_restart_are_stored(configure, open_cache, shared):
+    """Their process was paused, so it has yet to notice the restart."""
+    cluster = start_members(configure, hosts=1)
+    other, user = open_cache(cluster), cluster.spawn_worker(0)
+    assert user.execute(f"""
+import tenure.cache
+cache = tenure.cache.Cache({str(cluster.dir)!r}, 0, timeout=60, shared={shared})
+result = cache.set("first", b"value")
+""")
+    for _ in range(3):
+        user.pause()
+        restart_keeper(cluster, other)
+        user.begin("result = cache.set_many({'a': b'1', 'b': b'2'})")
+        user.resume()
+        assert user.finish() == [True, True]

@@ -41,10 +41,10 @@ cluster::AgentSocket socket_for(const CacheOptions& options) {
 }
 
 std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions& options) {
-  const std::shared_ptr<const cache::Index> index = host.view().index;
   try {
-    std::unique_ptr<cache::KeeperLink> link = index ? host.borrow_link() : nullptr;
-    if (!link) return std::nullopt;
+    std::unique_ptr<cache::KeeperLink> link = host.borrow_link(options.timeout);
+    const std::shared_ptr<const cache::Index> index = host.view().index;
+    if (!link || !index) return std::nullopt;
     const cache::KeeperRequest request{.verb = cache::Verb::kStats,
                                        .index = index->header().id,
                                        .space = cache::SpaceName(options).id_in(*index)};
@@ -61,7 +61,7 @@ std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions&
 void require_sharing_keeper(cache::HostAccess& host, const CacheOptions& options) {
   const std::shared_ptr<const cache::Index> index = host.view().index;
   const bool could_share = !index || index->header().can_share != 0;  // it may stop just after its answer
-  if (ask_stats(host, options) && !could_share && index->header().can_share == 0) {
+  if (ask_stats(host, options) && !could_share && index->header().can_share == 0 && index->stands()) {
     Error(Failure::kUnavailable,
           "the cache's keeper is too old to share: upgrade it, and restart it with SIGTERM")
         .raise();

@@ -205,6 +205,8 @@ void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
   anchor_ = std::move(link);
   idle_.clear();
   keeper_answers_ = true;
+  keeper_dead_ = false;  // another thread may have seen the last one's end meanwhile
+  waited_in_vain_ = 0s;
   warned_ = false;
   untold_ = true;  // a cache may have been closed meanwhile
   opened_.merge(std::exchange(unanswered_, {}));
@@ -247,8 +249,8 @@ void HostAccess::await_keeper(Duration timeout) {
       link = anchor_;
     }
     if (link->has_ended()) return lose_keeper(std::runtime_error("the keeper has gone"));
-    if (Instant::clock::now() >= deadline || (!link->has_reply(kReplyCheck) && interrupted_()))
-      return lose_keeper(std::runtime_error("the keeper does not answer"));
+    if (Instant::clock::now() >= deadline) return lose_keeper(SilentKeeper(timeout));
+    if (!link->has_reply(kReplyCheck) && interrupted_()) return lose_keeper(SilentKeeper(0s));
   }
 }
 
@@ -257,6 +259,8 @@ void HostAccess::lose_keeper(const std::exception& why) {
     const MutexLock lock(mutex_);
     if (std::exchange(keeper_answers_, false)) changed_.notify_all();
     keeper_dead_ |= dynamic_cast<const NoKeeper*>(&why) != nullptr;
+    const auto* const silence = dynamic_cast<const SilentKeeper*>(&why);
+    waited_in_vain_ = silence != nullptr ? std::max(waited_in_vain_, silence->waited()) : 0s;
     if (std::exchange(warned_, true) || stopping_) return;
   }
   const std::string text =
@@ -344,16 +348,24 @@ void HostAccess::report_counts() {
   if (present.worker != nullptr) counts_.report(*present.worker, present.index.get());
 }
 
-std::unique_ptr<KeeperLink> HostAccess::borrow_link() {
+std::unique_ptr<KeeperLink> HostAccess::borrow_link(Duration timeout) {
+  bool is_greeted = false;
   {
     const MutexLock lock(mutex_);
-    if (!keeper_answers_) return nullptr;
-    if (!idle_.empty()) {
+    if (!worker_ || timeout <= waited_in_vain_) return nullptr;
+    while (keeper_answers_ && !idle_.empty()) {
       std::unique_ptr<KeeperLink> link = std::move(idle_.back());
       idle_.pop_back();
-      return link;
+      if (!link->has_ended()) return link;
     }
+    is_greeted = keeper_answers_ && !anchor_->has_ended();
   }
+  // The thread looks only now and then. No set may come before the capacities.
+  if (!is_greeted) greet(new_link(), timeout);
+  return new_link();
+}
+
+std::unique_ptr<KeeperLink> HostAccess::new_link() {
   auto link = std::make_unique<KeeperLink>(agent_socket_.path);
   agent_socket_.check_folder();
   return link;

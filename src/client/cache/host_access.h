@@ -1,7 +1,8 @@
 // A process's way to its host's cache: one worker slot, the index, and connections to the keeper. All of the
 // process's caches share it, because a host has only 32 slots.
 //
-// While the slot or the keeper is lacking, a thread keeps trying to get it, and no caller waits.
+// While the slot or the keeper is lacking, a thread keeps trying to get it. A caller waits only for a keeper
+// that listens, and has not yet been silent for that caller's timeout.
 #pragma once
 
 #include <map>
@@ -66,9 +67,9 @@ class HostAccess {
   void announce_sets(const CacheOptions& options) { counts_.name(options); }
   void count_sets(const CacheOptions& options, std::span<const CacheSet> items);
 
-  // Null while the keeper is out of reach; it may also throw. Closing a link abandons its unfinished
-  // reservations.
-  std::unique_ptr<KeeperLink> borrow_link();
+  // Null while the keeper is out of reach; it may also throw. It may greet a new keeper, so take the view
+  // afterwards. Closing a link abandons its unfinished reservations.
+  std::unique_ptr<KeeperLink> borrow_link(Duration timeout);
   void give_back(std::unique_ptr<KeeperLink> link);
   void lose_keeper(const std::exception& why);
   const Interrupted& interrupted() const { return interrupted_; }
@@ -83,8 +84,9 @@ class HostAccess {
   void watch();
   void connect(Duration timeout, Duration patience);
   std::vector<StatedCapacity> stated_capacities() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Makes `link` the anchor, if the keeper answers on it.
   std::shared_ptr<const Index> map_index(Index::Use use);
+  std::unique_ptr<KeeperLink> new_link();
+  // Makes `link` the anchor, if the keeper answers on it.
   void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
   // Tells the keeper of any change of the capacities, without waiting. True once it has answered everything.
   bool tell_keeper() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -123,6 +125,7 @@ class HostAccess {
   std::set<SpaceName> to_clear_ ABSL_GUARDED_BY(mutex_);  // written to while the index could not be opened
   bool joined_ ABSL_GUARDED_BY(mutex_) = false;
   bool keeper_answers_ ABSL_GUARDED_BY(mutex_) = false;
+  Duration waited_in_vain_ ABSL_GUARDED_BY(mutex_){};  // the longest, since the keeper last answered
   bool keeper_dead_ ABSL_GUARDED_BY(mutex_) = false;
   bool warned_ ABSL_GUARDED_BY(mutex_) = false;
 };

@@ -67,7 +67,8 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
       if (!reply || reply->text.empty()) break;
       return std::move(reply->text);
     }
-    if (now >= deadline || interrupted()) throw std::runtime_error("the keeper does not answer");
+    if (now >= deadline) throw SilentKeeper(timeout);
+    if (interrupted()) throw SilentKeeper(0s);
   }
   throw std::runtime_error("the keeper has gone");
 }

@@ -20,6 +20,16 @@ class NoKeeper : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+class SilentKeeper : public std::runtime_error {
+ public:
+  explicit SilentKeeper(Duration waited)
+      : std::runtime_error("the keeper does not answer"), waited_(waited) {}
+  Duration waited() const { return waited_; }
+
+ private:
+  Duration waited_;
+};
+
 using Interrupted = std::function<bool()>;
 inline constexpr Duration kInterruptCheck = 100ms;
 

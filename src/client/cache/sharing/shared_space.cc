@@ -202,7 +202,9 @@ void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGr
       if (items[batch.first + at].stored) stored.push_back(at);
     }
     const DeviceSet lacking = unheard | batch.hints.publish(std::move(stored));
-    if (lacking.any() && batch.view.index) batch.view.index->header().lacking_hints |= lacking.to_ullong();
+    // Not the batch's view, since the set may have found a new keeper.
+    if (const auto index = lacking.any() ? host.view().index : nullptr)
+      index->header().lacking_hints |= lacking.to_ullong();
     doubt_other_holders(batch.lines, batch.hints, batch.hashes);
   });
 }
