@@ -86,6 +86,18 @@ def test_lmcache_keeps_keys_apart_that_differ_only_in_their_tags(connector):
         assert complete(connector, connector.submit_batch_exists(keys)) == (True, [True, False, False])
 
 
+@pytest.mark.xfail(reason="neither LMCache's keys nor its calls name the scaling", raises=AssertionError)
+def test_lmcache_shares_no_chunk_between_engines_with_other_rope_scaling(connector):
+    def key_in_lmcache(engine):
+        """As its key_codec.py makes one: the model, the rank, the group and the hash of the tokens."""
+        return f"{engine.model}@00000000@0@9f2c"
+
+    plain, scaled = (SimpleNamespace(model="llama", rope_scaling=each) for each in (None, {"factor": 4}))
+    if not complete(connector, connector.submit_batch_set([key_in_lmcache(plain)], [view(b"page")]))[0]:
+        pytest.fail("the chunk was not stored")
+    assert complete(connector, connector.submit_batch_exists([key_in_lmcache(scaled)])) == (True, [False])
+
+
 def test_lmcache_keeps_what_it_has_looked_up(one_cluster):
     connector = Connector(namespace="rev-1", directory=one_cluster.dir, head=0, timeout=20, capacity=2 * MIB)
     for key in "abcd":
@@ -660,10 +672,13 @@ def test_vllm_shares_no_chunk_between_servers_that_compute_other_kv(make_tier):
     def connector(vllm_config):
         return make_tier(np.ones((2, 100), np.int8))
 
-    def server(rope="default", **changes):
+    def server(rope="default", load_format="auto", **changes):
         text = SimpleNamespace(rope_parameters={"rope_type": rope})
         model = {"hf_text_config": text, "max_model_len": 4096, "hf_overrides": lambda config: config}
-        return connector(SimpleNamespace(model_config=SimpleNamespace(**model | changes)))
+        loading = SimpleNamespace(load_format=load_format)
+        return connector(
+            SimpleNamespace(model_config=SimpleNamespace(**model | changes), load_config=loading)
+        )
 
     assert all(run_job(server(rope), False, {b"a": 0}).success for rope in ["default", "longrope"])
     assert server(max_model_len=8192).lookup(b"a") == "hit"
@@ -672,6 +687,7 @@ def test_vllm_shares_no_chunk_between_servers_that_compute_other_kv(make_tier):
         {"rope": "longrope", "max_model_len": 8192},
         {"hf_overrides": {"rms_norm_eps": 0.1}},
         {"quantization": "fp8"},
+        {"load_format": "dummy"},
     ]:
         assert server(**changes).lookup(b"a") == "miss"
 
@@ -686,7 +702,14 @@ def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storag
 
     assert server(port=1).set("a", Tensor(np.ones(8))) and server(port=2).exists("a")
     assert not server(json_model_override_args='{"rope_scaling": {"factor": 2}}').exists("a")
-    assert not server(quantization="fp8").exists("a")
+    assert server(torchao_config="", quantize_and_serve=False, load_format="safetensors").exists("a")
+    for name, value in [
+        ("quantization", "fp8"),
+        ("torchao_config", "int4wo-128"),
+        ("modelopt_quant", "fp8"),
+        ("load_format", "dummy"),
+    ]:
+        assert not server(**{name: value}).exists("a")
 
 
 def test_servers_with_default_settings_hit_what_version_0_5_0_stored(

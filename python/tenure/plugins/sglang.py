@@ -22,6 +22,7 @@ from tenure.plugins import (
     check_names,
     describe,
     digest,
+    load_format_among,
     log,
     unusual,
     version_of,
@@ -42,7 +43,9 @@ _CONFIG_FIELDS = ("pp_size", "attn_cp_rank", "attn_cp_size")
 _SERVER_DEFAULTS = {
     "json_model_override_args": "{}",
     "dtype": "auto",
-    **dict.fromkeys(["revision", "quantization", "quantization_param_path"], ""),
+    **dict.fromkeys(["revision", "quantization", "quantization_param_path", "torchao_config"], ""),
+    **dict.fromkeys(["modelopt_quant", "modelopt_checkpoint_restore_path", "rl_quant_profile"], ""),
+    "quantize_and_serve": False,
 }
 _POOL_FIELDS = (
     *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
@@ -84,6 +87,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         model, sizes = (namespace, storage_config.model_name), describe(storage_config, *_CONFIG_FIELDS)
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
         server = unusual(_server_args(), **_SERVER_DEFAULTS)
+        server += load_format_among(_server_args(), "dummy", "bitsandbytes")
         rest = (*server, direct, rank, tokens_alone, version_of("sglang"))
         self._layout_of: Callable[[object], str] = lambda stage: digest(*model, [str(stage), *sizes], *rest)
         self._stage = getattr(storage_config, "pp_rank", None)

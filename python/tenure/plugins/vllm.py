@@ -25,6 +25,7 @@ from tenure.plugins import (
     check_names,
     describe,
     digest,
+    load_format_among,
     log,
     thread_count,
     unusual,
@@ -242,12 +243,14 @@ def _model() -> list[str]:
     frame = inspect.currentframe()
     while frame and "vllm_config" not in frame.f_locals:
         frame = frame.f_back
-    model = getattr(frame and frame.f_locals["vllm_config"], "model_config", None)
+    config = frame and frame.f_locals["vllm_config"]
+    model = getattr(config, "model_config", None)
     whole, text = (getattr(model, name, None) for name in ("hf_config", "hf_text_config"))
     its_type = getattr(text, "dtype", None) or getattr(text, "torch_dtype", None)
     settings = unusual(model, revision=None, rope_scaling={}, rope_theta=None, dtype=its_type)
     if not getattr(whole, "quantization_config", None):
         settings += unusual(model, quantization=None)
+    settings += load_format_among(getattr(config, "load_config", None), "dummy")
     positions = describe(text, *_POSITION_FIELDS)
     if "longrope" in str(positions):  # whose factors go by the length
         settings += unusual(model, max_model_len=getattr(text, "max_position_embeddings", None))
