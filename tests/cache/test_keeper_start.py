@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, TENURE, run, wait_until
+from keepers import index_of
 from releases import PREVIOUS, build
 
 PR_SET_CHILD_SUBREAPER = 36
@@ -60,3 +61,19 @@ def test_the_user_starts_a_keeper_that_cannot_run_under_the_agents_limits(config
     resource.prlimit(cluster.agents[0].pid, resource.RLIMIT_AS, (1300 << 20, 1300 << 20))
     cache = open_cache(cluster)
     wait_until(lambda: cache.set("key", b"value"))
+
+
+def test_a_keepers_log_is_open_to_every_user_before_that_keeper_runs(configure, tmp_path):
+    """Or no other account could start one meanwhile, nor ever if this start fails."""
+    cluster = configure(hosts=1)
+    cluster.agents[0].argv[0] = agents_program = shutil.copy(TENURE, str(tmp_path / "tenure"))
+    cluster.start()
+    Path(agents_program).unlink()
+    (cluster.runtime / "host-0.sock").chmod(0o666)
+    assert not cluster.spawn_worker(0).execute(f"""
+import tenure._native, tenure.cache
+tenure._native.set_keeper_command([b"false"])
+result = tenure.cache.Cache({str(cluster.dir)!r}, 0, timeout=20).set("key", b"value")
+""")
+    wait_until(index_of(cluster).with_suffix(".log").exists)
+    assert index_of(cluster).with_suffix(".log").stat().st_mode & 0o777 == 0o666

@@ -35,18 +35,6 @@ bool service_waits(const Fd& service_lock) {
   return false;
 }
 
-// Whoever may join the agent may use the cache.
-void share_like(const Path& agent_socket, const Path& path) {
-  struct stat agent {};
-  checked(stat(agent_socket.c_str(), &agent), "cannot find " + agent_socket.string());
-  // Only root can give a file to another user, and only a member to a group.
-  const bool has_group = chown(path.c_str(), -1, agent.st_gid) == 0;
-  mode_t mode = agent.st_mode & 0666;
-  if (!has_group) mode = (mode & ~S_IRWXG) | (mode & S_IRWXO) << 3;  // its own group are anybody
-  checked(chmod(path.c_str(), mode), "cannot share " + path.string());
-  std::ignore = chown(path.c_str(), agent.st_uid, -1);
-}
-
 // For a file that an earlier keeper, of another user, may have made.
 void share_if_own(const Path& agent_socket, const Path& path) {
   struct stat file {};
@@ -56,6 +44,7 @@ void share_if_own(const Path& agent_socket, const Path& path) {
 
 // Whoever can read a file can lock it, and so stop the cache.
 Fd open_lock(const Path& agent_socket, const Path& path) {
+  create_shared(agent_socket, path);
   Fd lock = open_file(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
   share_if_own(agent_socket, path);
   return lock;
@@ -124,8 +113,11 @@ class Keeper {
   // `service_lock` is for a keeper that was started on demand.
   void serve(const Fd* service_lock) {
     index_->header().can_share = 1;
-    Fd listener = net::listen_unix(socket_path(), 0600);
-    share_like(agent_socket_, socket_path());
+    // Users are already trying the path, and would take a lack of rights as final.
+    const Path draft = socket_path() += ".new";
+    Fd listener = net::listen_unix(draft, 0600);
+    share_like(agent_socket_, draft);
+    rename(draft, socket_path());
     const WatchedFile socket_file(socket_path());
     bool removed = false;
     {

@@ -31,6 +31,12 @@ inline std::filesystem::path keeper_file(std::filesystem::path agent_socket, con
   return agent_socket += ".keeper." + suffix;
 }
 
+// Whoever may join the agent may use the cache.
+void share_like(const std::filesystem::path& agent_socket, const std::filesystem::path& path);
+// Makes an empty file that is shared from its first moment, since another account may be starting a keeper
+// too. It does nothing if the file is there, or cannot be made so.
+void create_shared(const std::filesystem::path& agent_socket, const std::filesystem::path& path);
+
 // Version 0.4.0 leaves these beside a link to a socket. Once a real socket has that path, they would lead its
 // users to another host's cache.
 inline void remove_keeper_links(const std::filesystem::path& agent_socket) {
