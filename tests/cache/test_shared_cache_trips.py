@@ -1,6 +1,7 @@
 """What a shared get sends, counted on the wire."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -110,3 +111,18 @@ def test_a_get_that_threads_share_uses_its_keys_in_order(tapped, open_cache, mon
     monkeypatch.setattr(wiretap.Link, "_forward", note_keys)
     assert all(asker.touch_many(keys)) and all(asker.get_many_into(keys, buffers))
     wait_until(lambda: asks[-1] == asks[0])
+
+
+def test_a_get_gives_its_own_hosts_copy_the_whole_timeout(tapped, open_cache, monkeypatch):
+    """Or it would never hit on a device whose round trip takes over half of that."""
+
+    def delay_loads_of_the_value(link, frame):
+        if frame[4] == LOAD and len(value).to_bytes(4, "little") in frame[8:]:
+            time.sleep(1.1)
+        forward(link, frame)
+
+    value, forward = value_of("key", 54321), wiretap.Link._forward
+    cache = open_cache(tapped[0], shared=True, timeout=2)
+    wait_until(lambda: cache.set("key", value))
+    monkeypatch.setattr(wiretap.Link, "_forward", delay_loads_of_the_value)
+    wait_until(lambda: cache.get("key") == value)

@@ -67,6 +67,14 @@ struct SharedSpace::Batch {
           return hashes;
         }()) {}
 
+  // Has `ask` seek those at the other holders whose own copies have failed.
+  void retry_elsewhere(Keys keys, const std::function<bool(size_t)>& has_failed, const Step& ask) const {
+    if (std::ranges::none_of(here, has_failed, &OwnValue::at)) return;
+    Batch failed(*this, keys, has_failed);
+    lines.wait();
+    ask(failed);
+  }
+
   void seek_elsewhere(size_t at, const HashedKey& name) {
     elsewhere.push_back(at);
     hashes.push_back(name.hash);
@@ -227,22 +235,16 @@ uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
   for (CacheGet& item : items) item.loaded = false;
   const std::vector<std::string_view> keys = keys_of(items);
   const auto has_missed = [&](size_t at) { return !items[at].size; };
-  const auto load = [&](Batch& batch, std::span<const OwnValue> values, LoadWaits waits) {
+  const auto load = [&](Batch& batch, std::span<const OwnValue> values) {
     std::vector<CacheGet*> own;
     for (const OwnValue& value : values) {
       if (has_missed(value.at)) own.push_back(&items[value.at]);
     }
-    load_values(host, batch.view, waits, batch.names, own);
+    load_values(host, batch.view, options_, batch.names, own);
   };
-  Instant own_until{};
   const auto load_own = [&](Batch& batch) {
     take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
-    LoadWaits waits(options_);
-    // That leaves time for a copy on another device.
-    if (batch.lines.in_pool().count() > 1)
-      waits.timeout = std::max(waits.timeout / 2, batch.lines.patience());
-    load(batch, batch.here, waits);
-    own_until = Instant::clock::now() + (options_.timeout - waits.timeout);
+    load(batch, batch.here);
   };
   uint64_t fetched = 0;
   const auto fetch = [&](Batch& batch) {
@@ -256,13 +258,8 @@ uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
     return found;
   };
   const auto load_others = [&](Batch& batch) {
-    load(batch, batch.arrivals(fetch(batch)), LoadWaits(options_));
-    if (std::ranges::none_of(batch.here, has_missed, &OwnValue::at)) return;
-    Batch failed(batch, keys, has_missed);
-    batch.lines.wait();
-    fetch(failed);
-    const Duration left = own_until - Instant::clock::now();
-    if (left > 0s && !host.interrupted()()) load(batch, batch.here, {left, Duration::max()});
+    load(batch, batch.arrivals(fetch(batch)));
+    batch.retry_elsewhere(keys, has_missed, fetch);
   };
   take_back(items.subspan(in_batches(host, keys, Aim::kFind, load_others, load_own)));
   return fetched;
@@ -304,10 +301,7 @@ std::vector<std::optional<uint64_t>> SharedSpace::find_once(HostAccess& host, Ke
     count_as_found(batch, own);
     count_as_found(batch, loadable(batch, batch.arrivals(find_others(batch))));
     const auto has_missed = [&](size_t at) { return !sizes[at]; };
-    if (std::ranges::none_of(batch.here, has_missed, &OwnValue::at)) return;
-    Batch failed(batch, keys, has_missed);
-    batch.lines.wait();
-    find_others(failed);
+    batch.retry_elsewhere(keys, has_missed, find_others);
   };
   in_batches(host, keys, Aim::kFind, finish, find_own);
   return sizes;
