@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BLOCK, wait_until, watch
-from keepers import keeper_paused, restart_keeper
+from keepers import keeper_paused, log_of, restart_keeper
 from sharing import start_members, start_sharing
 from wiretap import Wiretap
 
@@ -85,6 +85,19 @@ def test_a_tiny_timeout_cuts_no_claim_short(configure, open_cache):
 
         with tap.condition("slow", "worker"):
             wait_until(has_grown)
+
+
+def test_a_device_that_is_too_slow_for_one_user_still_takes_a_patient_ones_set(configure, open_cache):
+    cluster, bulk = configure(hosts=1, transport="tcp"), 1
+    with contextlib.closing(Wiretap(cluster)) as tap, ThreadPoolExecutor() as pool:
+        patient = open_cache(start_sharing(cluster), timeout=600)
+        hasty = open_cache(cluster, timeout=0.5)
+        assert patient.set("key", b"old")
+        with tap.condition("no replies", "worker", 0, bulk):  # so claims are granted, but probes wait
+            wait_until(lambda: not hasty.set("hasty", b"value") and "no room" in log_of(cluster))
+            stored = pool.submit(patient.set, "key", b"new")
+            watch(stored.done, 1)
+        assert stored.result()
 
 
 def test_a_set_that_times_out_fails_none_with_a_longer_timeout(one_cluster, open_cache):
