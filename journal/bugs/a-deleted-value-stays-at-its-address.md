@@ -12,4 +12,10 @@
 
 While the keeper is paused the bytes stay, since no delete may wait for it. `test_a_deleted_value_cannot_be_loaded_by_its_address_at_all` is the expected failure.
 
-No fix was tried for the values that a library of 0.5.0 set. Their expected failure is `test_a_value_of_a_program_of_0_5_is_wiped_after_another_hosts_clear`.
+## Values that a library of 0.5.0 set
+
+- **Attempt.** When the patrol met a value with no epoch, the keeper read the namespace's epoch from every device, and dated all such values that had got their room before it asked. Such a date may be too late, but never too early. It took about 70 lines, and 8 bytes for each entry.
+- **Result.** A value of 0.5.0 was wiped by a clear that came after its dating, and values set just after a clear stayed. One that was cleared first got the new epoch, and kept its bytes as before. By the patrol's pace, that window is half a second in a small cache, 4 s more for each 250,000 values, and as long as any device is away.
+- **Why it was undone.** It did not close the gap. And once [inherited values](inherited-values-outlast-a-clear.md) had their holder's date, it served only old programs, for a new way in which a mistake could erase live values.
+- **No keeper can close it.** It has only the key's hash, so it cannot tell a value set just before a clear from one set just after. The reading that it has may be 2 s old. Holding each set until all devices have answered would fail old programs' sets while one is away.
+- **What to do.** A `clear` on the holder's own host wipes them. The expected failure is `test_a_value_of_a_program_of_0_5_is_wiped_after_another_hosts_clear`.
