@@ -35,5 +35,23 @@ TEST(Store, PutsALargeValueIntoSmallGapsBeforeItEvicts) {
   EXPECT_EQ(cache.store->values(), 129);
 }
 
+// Its first pieces lie on both sides of each small value, whose room then merges with nothing.
+TEST(Store, ALargeValueGetsTheRoomBetweenItsOwnPieces) {
+  constexpr uint64_t kAll = 32 * kBlockBytes;
+  for (const uint64_t small : {100 << 10, 1 << 10}) {
+    for (const uint64_t large : {kAll * 5 / 8, kAll * 7 / 8, kAll}) {
+      TestCache cache;
+      cache.supply.share = kAll / kBlockBytes;
+      const uint64_t pairs = (kAll - kBlockBytes) / (small + (140 << 10));
+      for (uint64_t key = 0; key < 2 * pairs; ++key)
+        ASSERT_TRUE(cache.set(std::to_string(key), key % 2 == 0 ? 140 << 10 : small));
+      for (uint64_t key = 1; key < 2 * pairs; key += 2)
+        cache.index->touch(cache.find(std::to_string(key)).value().entry);
+      EXPECT_TRUE(cache.set("large", large)) << small << " " << large;
+      EXPECT_GE(cache.store->value_bytes(), kAll * 13 / 16) << small << " " << large;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tenure::cache
