@@ -18,12 +18,13 @@ std::atomic<bool> trapped;
 std::atomic<bool> let_go;
 
 // Sends a request that stops, until finish(), where it first writes its answer: for a batch, at its first
-// miss.
+// miss. Or it stops after the first `lead` bytes of its reply.
 class Stalled : public ReplyBuffer {
  public:
   Stalled(const Client& client, const std::vector<Cas>& batch)
       : Stalled(client, Op::kCas, bytes_of_all(batch)) {}
-  Stalled(const Client& client, Op op, ByteView payload) : payload_(payload.begin(), payload.end()) {
+  Stalled(const Client& client, Op op, ByteView payload, size_t lead = 0)
+      : payload_(payload.begin(), payload.end()), reply_(pages_.bytes().subspan(kPageBytes - lead)) {
     trapped = let_go = false;
     struct sigaction action {};
     action.sa_handler = [](int) {
@@ -31,7 +32,7 @@ class Stalled : public ReplyBuffer {
       wait_until([] { return let_go.load(); });
     };
     sigaction(SIGSEGV, &action, &earlier_);
-    mprotect(page_.bytes().data(), kPageBytes, PROT_READ);
+    mprotect(&pages_.bytes()[kPageBytes], kPageBytes, PROT_READ);
     thread_ = std::thread([this, client, op] {
       client.device->execute(client.lane, client.session, op, payload_, *this, kStart);
     });
@@ -39,18 +40,20 @@ class Stalled : public ReplyBuffer {
   }
 
   void finish() {
-    mprotect(page_.bytes().data(), kPageBytes, PROT_READ | PROT_WRITE);
+    mprotect(&pages_.bytes()[kPageBytes], kPageBytes, PROT_READ | PROT_WRITE);
     let_go = true;
     thread_.join();
     sigaction(SIGSEGV, &earlier_, nullptr);
   }
+  ByteView answer() const { return reply_.subspan(sizeof(ReplyHeader)); }
 
  private:
-  std::span<std::byte> prepare(size_t) override { return page_.bytes(); }
+  std::span<std::byte> prepare(size_t) override { return reply_; }
   void commit(size_t) override {}
 
   Bytes payload_;
-  Mapping page_{kPageBytes};
+  Mapping pages_{2 * kPageBytes};
+  std::span<std::byte> reply_;
   struct sigaction earlier_ {};
   std::thread thread_;
 };
@@ -103,6 +106,16 @@ class BarrierTest : public testing::Test, public Rig {
   Client alice = join(agent);
   Client bob = worker(1);
 };
+
+TEST_F(BarrierTest, AHeadsCountsHaveTheBlocksThatItAcceptsBetweenTheirReadings) {
+  ASSERT_EQ(pass(manager, alice.offeree(), 0, 3), kOk);
+  Stalled load(manager.on(1), Op::kLoad, bytes_of(Range{layout.heads.at(0), sizeof(HeadRecord)}),
+               sizeof(ReplyHeader) + offsetof(HeadRecord, owned));
+  EXPECT_EQ(claim(alice, 0, 3), kOk);
+  load.finish();
+  const auto seen = read_as<HeadRecord>(load.answer());
+  EXPECT_EQ(seen.owned + seen.offered, 3);
+}
 
 TEST_F(BarrierTest, FenceRejectsNewRequestsAndWaitsForTheOneInFlight) {
   ASSERT_EQ(claim(alice, 9), kOk);

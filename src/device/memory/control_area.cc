@@ -70,13 +70,30 @@ Status ControlArea::load(const Call& call, const Range& range, std::span<std::by
   return Status::kOk;
 }
 
+void ControlArea::copy_backed(Address address, std::span<std::byte> out) const {
+  const Region<HeadRecord>& heads = memory_.layout().heads;
+  while (!out.empty()) {
+    size_t length = out.size();
+    if (heads.contains(address)) {
+      const uint64_t head = heads.index_of(address);
+      length = std::min(length, raw(heads.at(head + 1)) - raw(address));
+      census_.read_counts(Head{} + head, [&] { copy_words(memory_, address, out.first(length)); });
+    } else {
+      if (address < heads.start) length = std::min(length, raw(heads.start) - raw(address));
+      copy_words(memory_, address, out.first(length));
+    }
+    address = address + length;
+    out = out.subspan(length);
+  }
+}
+
 void ControlArea::copy_out(Address address, std::span<std::byte> out) const {
   for (size_t done = 0; done < out.size();) {
     const Address start = address + done;
     const Memory::Stretch stretch = memory_.stretch_at(start);
     const std::span part = out.subspan(done, std::min(out.size() - done, raw(stretch.end) - raw(start)));
     if (stretch.backed) {
-      copy_words(memory_, start, part);
+      copy_backed(start, part);
     } else {
       std::memset(part.data(), 0, part.size());
     }

@@ -33,6 +33,7 @@ class ControlArea {
   struct alignas(kLineBytes) LineLock : SpinLock {};
   static constexpr size_t kLineLocks = 1021;  // a prime, so that no array's stride maps to a few of them
 
+  void copy_backed(Address address, std::span<std::byte> out) const;
   void note_beat(const Call& call);
   void copy_in(const Call& call, Address address, ByteView bytes);
   Status store_body(const Call& call, const Range& range, ByteView bytes);
