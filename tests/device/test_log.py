@@ -270,7 +270,6 @@ def test_a_loss_of_memory_is_an_event(pool):
     assert 0 <= pool.status()["devices"][0]["memory_lost_s_ago"] < 120
 
 
-@pytest.mark.xfail(reason="a device with no log cannot tell that it has had memory", raises=AssertionError)
 def test_a_loss_of_memory_is_an_event_though_the_log_was_lost_too(pool):
     pool.connect().claim(blocks=3)
     pool.devices[0].kill()
@@ -278,7 +277,13 @@ def test_a_loss_of_memory_is_an_event_though_the_log_was_lost_too(pool):
     pool.devices[0].wipe_disk()
     pool.devices[0].start()
     pool.wait_attached()
-    assert "memory-lost" in pool.tenure("events").stdout
+    assert pool.tenure("events").stdout.count("memory-lost") == 1
+    assert pool.status()["devices"][0]["memory_lost_s_ago"] is not None
+    pool.devices[0].kill()
+    pool.devices[0].start()
+    pool.wait_attached()
+    assert pool.tenure("events").stdout.count("memory-lost") == 1
+    assert pool.json("audit")["held"]
 
 
 def test_after_the_log_has_wrapped_the_commands_say_what_is_missing(configure):

@@ -105,6 +105,8 @@ class Sink {
   // For a device that has let go of records later than saved_through(): the disk lost them. Marks the gap,
   // and moves saved_through() up to `through`.
   virtual void lost_through(DeviceTime /*through*/) {}
+  // The device had other memory before this one. It says so before it hands over the first attach.
+  virtual void follows_lost_memory() {}
   // Whether what it takes fails to reach the disk. Any thread may ask.
   virtual bool cannot_sync() const { return false; }
 };

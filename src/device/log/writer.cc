@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "device/log/reader.h"
 #include "device/log/syncer.h"
 
 namespace tenure::log {
@@ -78,6 +79,19 @@ File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
   return locked(File::create(folder, wanted), folder);
 }
 
+// When the log began, if it began with new memory, and has had neither a break nor a host since.
+std::optional<DeviceTime> start_if_unused(const std::filesystem::path& folder) try {
+  Reader events(folder, Ring::kEvents);
+  const std::optional<Batch> first = events.next();
+  if (!first || first->gap != Break::kNewMemory || !first->begins_log) return std::nullopt;
+  while (const auto batch = events.next()) {
+    if (batch->gap != Break::kNone || std::ranges::any_of(batch->records, is_event)) return std::nullopt;
+  }
+  return first->gap_at - events.wall_lead();
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // it is gone, and its successor will begin with a gap
+}
+
 class Writer final : public FileSink {
  public:
   Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes, DeviceClock clock,
@@ -113,6 +127,7 @@ class Writer final : public FileSink {
     if (is_new_device()) {
       mark(Break::kNewMemory, DeviceTime{}, records.empty() ? through : records.front().stamp);
     }
+    if (follows_lost_memory_) mark_loss_before_log();
     maybe_replace_file(through);
     // An append that threw may have committed its first slices.
     records = {std::ranges::upper_bound(records, tip_.through, {}, &Record::stamp), records.end()};
@@ -134,6 +149,8 @@ class Writer final : public FileSink {
     // If the log has never had this memory's records, the earlier log must have been wiped.
     mark(is_new_device() ? Break::kDiskLost : loss_between(tip_.through, through), through);
   }
+
+  void follows_lost_memory() override { follows_lost_memory_ = true; }
 
   bool cannot_sync() const override { return cannot_sync_; }
   bool is_unreadable() const override { return is_unreadable_; }
@@ -227,6 +244,20 @@ class Writer final : public FileSink {
     commit(next);
   }
 
+  // A log's first break passes for the device's first life, so the events get it a second time. The other
+  // rings have later records by now, and their stamps must rise.
+  void mark_loss_before_log() {
+    if (const std::optional<DeviceTime> start = start_if_unused(folder_)) {
+      keep_within_headroom();
+      Tip next = tip_;
+      streams_[raw(Ring::kEvents)].resumes_at.reset();
+      write(Ring::kEvents, {.stamp = *start, .gap = Break::kNewMemory, .fresh = 1},
+            next.ends[raw(Ring::kEvents)]);
+      commit(next);
+    }
+    follows_lost_memory_ = false;
+  }
+
   void commit(Tip& next) {
     next.synced = syncer_->synced();
     next.wall_lead = next.clock.wall_lead(next.wall_lead);
@@ -272,6 +303,7 @@ class Writer final : public FileSink {
   Bytes page_ = Bytes(kPageBytes);
   std::vector<Record> selected_;
   DeviceTime next_look_{};
+  bool follows_lost_memory_ = false;  // and the log may not show that yet
 };
 
 }  // namespace

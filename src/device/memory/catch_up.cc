@@ -9,9 +9,10 @@ constexpr Setting kMovedAway(0, 1, 0);
 
 }  // namespace
 
-CatchUp::CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions& options)
+CatchUp::CatchUp(Memory& memory, const ControlArea& control, Staging& staging, const DeviceOptions& options)
     : memory_(memory),
       control_(control),
+      staging_(staging),
       roll_(memory.at<Roll>(Roll::at(memory.layout()))),
       is_in_a_pool_(options.server != ServerName{}),
       name_(memory.layout().servers.at(raw(options.index))),
@@ -123,6 +124,8 @@ void CatchUp::take_name(Setting held) {
   const std::lock_guard lock(control_.lock_of(name_));
   Setting& name = memory_.at<Setting>(name_);
   if (get(name) != held) return;  // that CAS is reviewed next
+  // A device's first memory finds no name.
+  if (held != Setting() && memory_.superblock().served_as == ServerName{}) staging_.note_lost_memory();
   if (held.value() != raw(own_)) {
     const Setting same(std::max(held.counter(), 1U), held.author(), raw(own_));
     put(name, std::bit_cast<Setting>(same.bits() + Setting(0, 1, 0).bits()));

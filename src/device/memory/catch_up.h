@@ -10,7 +10,7 @@ namespace tenure::device {
 
 class CatchUp {
  public:
-  CatchUp(Memory& memory, const ControlArea& control, const DeviceOptions& options);
+  CatchUp(Memory& memory, const ControlArea& control, Staging& staging, const DeviceOptions& options);
 
   bool serves() const { return readiness_ == Readiness::kCaughtUp; }
   // For a worker that connects. kBroken: ask again soon, since a start's wait is usually short. Call it for
@@ -36,6 +36,7 @@ class CatchUp {
 
   Memory& memory_;
   const ControlArea& control_;
+  Staging& staging_;
   Roll& roll_;
   const bool is_in_a_pool_;
   const Address name_;

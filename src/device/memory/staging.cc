@@ -104,6 +104,7 @@ size_t Staging::drain(log::Sink& sink, DeviceTime now) {
   const DeviceTime through = std::max({now, saved, newest_stamp()});
   raise_floor(through);
   lanes_.drain(Lanes::Concern::kEveryone);  // so every record up to `through` is settled
+  if (follows_lost_memory_.exchange(false)) sink.follows_lost_memory();
 
   // A server that was killed just after an append has left records that the sink already has.
   Cursors cursors;

@@ -61,6 +61,8 @@ class Staging {
   }
 
   uint64_t rejections() const;
+  // The next drain tells its sink that this memory is not the device's first.
+  void note_lost_memory() { follows_lost_memory_ = true; }
   size_t drain(log::Sink& sink, DeviceTime now);
 
  private:
@@ -90,6 +92,7 @@ class Staging {
   std::vector<Lane> rings_;  // an earlier server's too, if it had more lanes
   DeviceTime floor_set_{};   // this process's own copy, which is never above the memory's
   alignas(kLineBytes) std::vector<log::Record> merged_;
+  std::atomic<bool> follows_lost_memory_ = false;
 };
 
 }  // namespace tenure::device

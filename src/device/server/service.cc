@@ -129,15 +129,18 @@ std::string Service::report(DeviceTime now) {
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-// Memory is lost only between two runs of the server, so the log is read for this once.
+// Memory is lost only between two runs of the server, so the log is read only until it shows a loss or a
+// host.
 std::optional<DeviceTime> Service::memory_lost_at() {
   if (loss_is_known_) return lost_at_;
   try {
     log::Reader events(options_.log, log::Ring::kEvents);
+    bool had_a_host = false;
     while (const auto batch = events.next()) {
+      had_a_host |= std::ranges::any_of(batch->records, log::is_event);
       if (batch->is_loss_of_memory()) lost_at_ = batch->gap_at - events.wall_lead();
     }
-    loss_is_known_ = events.device().id == options_.memory;
+    loss_is_known_ = events.device().id == options_.memory && (lost_at_ || had_a_host);
   } catch (const std::runtime_error&) {  // a log that cannot be read tells of no loss
   }
   return lost_at_;
