@@ -251,12 +251,16 @@ def test_a_removed_devices_log_is_read_or_named(configure):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="nothing records when a device was removed", raises=AssertionError)
 def test_a_time_is_not_whole_without_a_device_that_was_removed_in_it(start_rack):
     rack = start_rack(devices=2)
     rack.tenure("device", "remove", 1)
+    removed = int(time.time()) + 1
     assert rack.tenure("events", "--since", "1h", check=False).returncode == 1
+    rack.tenure("silence", "--suspend", "1m")  # which shares a word of the policy with the removal's time
+    assert rack.tenure("log", "--rejected", "--since", "1h", check=False).returncode == 1
     rack.tenure("events", "--since", f"@{int(time.time()) + 60}")
+    (rack.admin / "cluster.toml").touch()
+    rack.tenure("events", "--since", f"@{removed}")
 
 
 def test_a_follower_waits_for_a_devices_first_start(configure):

@@ -148,7 +148,17 @@ Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Durati
 }
 
 Task<ChangeOutcome> Operator::set_duty(DeviceIndex device, Duty duty, Duration timeout) {
-  return change_duty(device, duty, raw(kOperator), timeout);
+  return change(assign_duty(device, duty, raw(kOperator)), timeout);
+}
+
+Task<ChangeOutcome> Operator::remove(DeviceIndex device, DeviceTime now) {
+  Change what = assign_duty(device, Duty::kRemoved, raw(kOperator));
+  const uint32_t second = std::chrono::ceil<std::chrono::seconds>(now.time_since_epoch()).count();
+  what.afterwards = [=](Policy& policy, const Copies& /*copies*/) {
+    auto& [duty, moment] = policy.devices.at(raw(device));
+    moment = std::max(moment, {duty.counter(), duty.author(), second});
+  };
+  return change(std::move(what), kTimeout);
 }
 
 Task<ChangeOutcome> Operator::drain_for_removal(Head head) {
@@ -156,7 +166,7 @@ Task<ChangeOutcome> Operator::drain_for_removal(Head head) {
 }
 
 Task<ChangeOutcome> Operator::drain_for_removal(DeviceIndex device) {
-  return change_duty(device, Duty::kDraining, kRemoval, kTimeout);
+  return change(assign_duty(device, Duty::kDraining, kRemoval), kTimeout);
 }
 
 void Operator::refuse_to_undo_removal(const Policy& policy, Head head) const {
@@ -207,7 +217,7 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
     const Setting order = policy.pool.suspended_until;
     for (size_t device = 0; device < copies.size(); ++device) {
       Setting& own = policy.devices[device].suspended_until;
-      if (!copies[device].ok() || own.counter() == order.counter()) continue;
+      if (!copies[device].ok() || policy.removes(device) || own.counter() == order.counter()) continue;
       own = {order.counter(), order.author(), end_on(copies[device])};
     }
   };
@@ -254,7 +264,7 @@ Task<ChangeOutcome> Operator::change_quota(Head head, Change what, Duration time
   return change(std::move(what), timeout);
 }
 
-Task<ChangeOutcome> Operator::change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout) {
+Change Operator::assign_duty(DeviceIndex device, Duty duty, uint8_t author) {
   Change what{.setting = [=](Policy& policy) -> Setting& { return policy.devices.at(raw(device)).duty; },
               .needs_policy = duty != Duty::kRemoved};
   what.numbered = [=, this](Setting /*held*/, const Copies& /*copies*/, uint32_t counter) {
@@ -269,7 +279,7 @@ Task<ChangeOutcome> Operator::change_duty(DeviceIndex device, Duty duty, uint8_t
   }
   if (duty != Duty::kRemoved)
     what.veto = [=, this](const Policy& policy) { refuse_to_undo_removal(policy, device); };
-  return change(std::move(what), timeout);
+  return what;
 }
 
 Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {

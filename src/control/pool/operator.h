@@ -86,6 +86,8 @@ class Operator {
   Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
   // A draining device grants no claims. Those that it has stay.
   Task<ChangeOutcome> set_duty(DeviceIndex device, Duty duty, Duration timeout = kTimeout);
+  // Sets Duty::kRemoved, and records when.
+  Task<ChangeOutcome> remove(DeviceIndex device, DeviceTime now);
   // Names the server at the device's address as its own. The one `from` stops serving first, and its hosts
   // are fenced. Without it, the caller vouches that the old one is off. Throws std::runtime_error unless both
   // answer.
@@ -116,7 +118,7 @@ class Operator {
                                  Policy& policy);
   Task<ChangeOutcome> change(Change what, Duration timeout);
   Task<ChangeOutcome> change_quota(Head head, Change what, Duration timeout);
-  Task<ChangeOutcome> change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout);
+  Change assign_duty(DeviceIndex device, Duty duty, uint8_t author);
   Change assign_drain(Head head, bool drained, uint8_t author);
   Setting own_drain(Setting drain);
   bool is_anothers_removal(Setting drain) const { return is_of_a_removal(drain) && drain > overruled_; }

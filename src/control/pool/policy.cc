@@ -192,6 +192,12 @@ bool Policy::drains(size_t device) const {
                            : duty.value() != raw(Duty::kServing);
 }
 
+std::optional<DeviceTime> Policy::removed_at(size_t device) const {
+  const auto [duty, moment] = devices[device];
+  if (!removes(device) || moment == Setting() || moment.counter() != duty.counter()) return std::nullopt;
+  return DeviceTime(moment.value() * 1s);
+}
+
 DeviceTime Policy::suspension_end(size_t device) const {
   const Setting own = devices[device].suspended_until;
   return DeviceTime((own.counter() == pool.suspended_until.counter() ? own : pool.suspended_until).value() *

@@ -88,6 +88,7 @@ struct Policy {
   bool may_serve(size_t device, ServerName server) const {
     return servers[device] == Setting() || servers[device].value() == raw(server);
   }
+  std::optional<DeviceTime> removed_at(size_t device) const;  // nothing if version 0.5 removed it
   DeviceTime suspension_end(size_t device) const;
   // The pool's devices that a cluster.toml lacks if it has only so many.
   std::vector<DeviceIndex> unlisted(size_t listed) const;

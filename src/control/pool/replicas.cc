@@ -310,7 +310,7 @@ class Settlement {
     }
     for (size_t device = 0; left && device < copies_.size(); ++device) {
       const Replica& copy = copies_[device];
-      if (!copy.has_caught_up()) continue;
+      if (!copy.has_caught_up() || policy_.removes(device)) continue;
       Setting& own = policy_.devices[device].suspended_until;
       const DeviceTime end = std::max(copy.heads.now + *left, DeviceTime());
       const uint32_t second = std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();

@@ -62,6 +62,9 @@ class DeviceConsole {
   control::ChangeOutcome drain_for_removal() {
     return recorded(loop_.run(view_->pool.drain_for_removal(index_)));
   }
+  control::ChangeOutcome remove() {
+    return recorded(loop_.run(view_->pool.remove(index_, std::chrono::system_clock::now())));
+  }
   void overrule_removals() { view_->pool.overrule_removals(); }
   control::Heads counts() { return loop_.run(view_->pool.heads(index_)); }
   control::PoolStatus status() { return loop_.run(view_->pool.servers()); }
@@ -306,7 +309,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   if (!has_another(pool, device.index())) refuse_the_last();
   if (heads.ok()) heads = empty_out(device, pool.policy.devices[device.index()].duty, flags.force);
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
-  control::ChangeOutcome outcome = device.require(Duty::kRemoved);
+  control::ChangeOutcome outcome = device.remove();
   std::erase_if(outcome.unreached, [&](const auto& each) { return raw(each.device) == device.index(); });
   if (!outcome.saved) require_complete(common, outcome);  // the next run needs the entry
   editor.commit(text);

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "core/base/text.h"
+#include "device/log/text.h"
 #include "tools/cli/log_place.h"
 #include "tools/cli/log_search.h"
 #include "tools/cli/options.h"
@@ -46,9 +47,18 @@ int print(const Common& common, const LogOptions& options, log::Ring ring, bool 
     only = home;
   }
   const std::vector<DeviceIndex> devices = devices_of(config, only);
-  const int code = print_records(common, config, devices, query, keep);
+  int code = print_records(common, config, devices, query, keep);
   if (only) return code;
-  const std::vector<DeviceIndex> unlisted = policy_if_known(config).unlisted(config.devices.size());
+  const control::Policy policy = policy_if_known(config);
+  for (DeviceIndex device{}; raw(device) < config.devices.size(); device = device + 1) {
+    const std::optional<DeviceTime> until = policy.removed_at(raw(device));
+    if (std::ranges::count(devices, device) > 0 || query.since == DeviceTime() || until <= query.since)
+      continue;
+    note(device,
+         fmt::format("it was in the pool until {}, so records are missing", log::format_time(*until)));
+    code = 1;
+  }
+  const std::vector<DeviceIndex> unlisted = policy.unlisted(config.devices.size());
   for (const DeviceIndex device : unlisted) note(device, kUnlisted);
   return unlisted.empty() ? code : 1;
 }
