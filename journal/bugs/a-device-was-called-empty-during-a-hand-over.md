@@ -5,5 +5,5 @@
 - **Cause.** The heads' counts are read one after another. The receiver's was read before the hand-over, and the giver's after.
 - **Fix.** When the counts of a draining device come to 0, the command also reads its table. A word that changes hands is never free, so no order of reading misses it. This works on devices of 0.5.0 too.
 - **Not chosen.** The device's count of free blocks is not moved by hand-overs, but it hides blocks that are held past a fallen capacity.
-- **Cost.** One reading of the table, 8 bytes a block, for each look at an empty, draining device.
+- **Cost.** One reading of [the segments in use](drain-of-a-large-distant-device-is-slow.md) for each look at an empty, draining device.
 - **Test.** `test_a_claim_that_the_hosts_counts_miss_keeps_its_device_in_the_pool`. The race cannot be forced from outside, so it zeroes the count in the device's memory.

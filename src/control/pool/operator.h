@@ -10,6 +10,7 @@
 #pragma once
 
 #include "control/pool/pursuit.h"
+#include "control/pool/table_scan.h"
 #include "core/protocol/drain_report.h"
 
 namespace tenure::control {
@@ -68,6 +69,7 @@ class Operator {
   Task<PoolStatus> servers(Duration timeout = kTimeout, Duration time_to_catch_up = 0s);
   Task<Heads> heads(DeviceIndex device, Duration timeout = kTimeout);
   Task<Loaded<Word>> table(DeviceIndex device, Duration timeout = 30s);  // by Block; not one snapshot
+  Task<Status> scan_table(DeviceIndex device, StretchVisitor visit, Duration timeout);  // see table_scan.h
 
   // Changes keep trying until they are complete, or another has replaced them.
   // Fences the incarnation that each device has now. `cause` is kOperator or kReclaim. It needs no manager.

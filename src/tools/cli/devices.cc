@@ -76,12 +76,14 @@ class DeviceConsole {
     for (int looks = 0; looks < kMostLooks; ++looks) {
       control::Heads heads = counts();
       if (!heads.ok() || heads.held() > 0 || !heads.header.is_draining()) return heads;
-      const control::Loaded<Word> table = loop_.run(view_->pool.table(index_, kLongestTableRead));
-      if (!table.ok()) return {table.status};
-      const auto is_held = [&](Word word) {
-        return word.owner() != Owner() && !heads.is_stale(word.owner());
+      bool is_held = false;
+      const auto note = [&](const control::TableStretch& words) {
+        for (size_t index = 0; index < words.size(); ++index)
+          is_held |= words[index].owner() != Owner() && !heads.is_stale(words[index].owner());
       };
-      if (std::ranges::none_of(table.records, is_held)) return heads;
+      const Status status = loop_.run(view_->pool.scan_table(index_, note, kLongestTableRead));
+      if (status != Status::kOk) return {status};
+      if (!is_held) return heads;
     }
     return {Status::kMismatch};
   }
