@@ -189,7 +189,7 @@ def test_a_claim_that_the_hosts_counts_miss_keeps_its_device_in_the_pool(configu
 
 
 @pytest.mark.release_only
-def test_an_undrain_does_not_read_the_table(tapped):
+def test_an_empty_devices_table_is_not_read_to_drain_or_undrain_it(tapped):
     cluster, tap = tapped(size="2004MiB", devices=2)
     whole_table, readings = struct.pack("<QQ", 501 * 8, 0), []
 
@@ -199,6 +199,8 @@ def test_an_undrain_does_not_read_the_table(tapped):
 
     tap.traps.append(Trap(note, 0, 0))
     cluster.tenure("device", "drain", 0)
-    by_the_drain = readings.count(OPERATOR)
     cluster.tenure("device", "undrain", 0)
-    assert readings.count(OPERATOR) == by_the_drain > 0
+    assert OPERATOR not in readings
+    with cluster.connect(0).claim(blocks=1):
+        cluster.tenure("check")  # to show that a reading is noticed
+    assert OPERATOR in readings
