@@ -70,7 +70,7 @@ void stop_revoked_copies(const Board& board, const Fd& socket) {
     while (const uint32_t core = seat.core) {
       if (steady_now() < patient_until) continue;
       if (visit(core - 1)) break;
-      // A CPU set has changed since the device took the buffer, so this must wait until it runs or ends.
+      // This process's CPU set has only just shrunk, so this must wait until the device runs or ends.
       if (pollfd ended{.fd = socket.get(), .events = 0}; poll(&ended, 1, 1) > 0) break;
     }
   }
@@ -104,8 +104,9 @@ void on_bus_error(int number, siginfo_t* info, void* context) {
 
 // Returns how many bytes it copied before it ended or was thrown out. Whole lines go past the cache, since
 // another core will use them.
+// It copies nothing unless it is on `core`.
 // NOLINTNEXTLINE(readability-non-const-parameter)
-size_t run_sequence(std::byte* to, ByteView from, const Leash& leash) {
+size_t run_sequence(std::byte* to, ByteView from, const Leash& leash, int core) {
   auto* const area = reinterpret_cast<rseq*>(static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset);
   size_t done = 0;
   // The sequence runs from 1 to 2, and the kernel sends a thread that it interrupts to 4.
@@ -118,6 +119,7 @@ size_t run_sequence(std::byte* to, ByteView from, const Leash& leash) {
       lea 3b(%%rip), %%rax
       mov %%rax, %[sequence]
    1: mov %[core], %%eax
+      cmp %[allowed], %%eax; jne 2f
       inc %%eax
       xchg %%eax, (%[seat])
       cmpb $0, (%[revoked]); jne 2f
@@ -145,9 +147,10 @@ size_t run_sequence(std::byte* to, ByteView from, const Leash& leash) {
    4: sfence
       movq $0, %[sequence])"
                : [done] "+&r"(done), [sequence] "=m"(area->rseq_cs)
-               : [core] "m"(area->cpu_id), [seat] "r"(&leash.seat.core), [revoked] "r"(&leash.revoked),
-                 [abandoned] "r"(&leash.abandoned), [asked_at] "rm"(leash.asked_at), [fresh] "i"(kFreshTicks),
-                 [to] "r"(to), [from] "r"(from.data()), [size] "r"(from.size()), [signature] "i"(RSEQ_SIG)
+               : [core] "m"(area->cpu_id), [allowed] "rm"(core), [seat] "r"(&leash.seat.core),
+                 [revoked] "r"(&leash.revoked), [abandoned] "r"(&leash.abandoned),
+                 [asked_at] "rm"(leash.asked_at), [fresh] "i"(kFreshTicks), [to] "r"(to),
+                 [from] "r"(from.data()), [size] "r"(from.size()), [signature] "i"(RSEQ_SIG)
                : "rax", "rdx", "xmm0", "xmm1", "xmm2", "xmm3", "memory", "cc");
   leash.seat.core.store(0, std::memory_order_release);
   return done;
@@ -175,8 +178,11 @@ Copied copy_on_leash(std::byte* to, ByteView from, Leash& leash) {
       leash.asked_at = now;
       if (!leash.may_go_on()) return Copied::kFailed;
     }
+    // The device's CPU set may have grown since it took the buffer.
+    const int core = sched_getcpu();
+    if (!CPU_ISSET(core, &leash.reach)) return Copied::kFailed;
     copier = Copier::kCopying;
-    done += run_sequence(to + done, from.subspan(done), leash);
+    done += run_sequence(to + done, from.subspan(done), leash, core);
     const bool faulted = copier == Copier::kFaulted;
     copier = Copier::kIdle;
     if (faulted) return Copied::kFailed;

@@ -12,6 +12,7 @@ namespace tenure::net {
 
 struct Leash {
   Board::Seat& seat;
+  const cpu_set_t& reach;                 // no byte moves on another core, where the worker could not stop it
   const std::atomic<uint8_t>& revoked;    // by the worker
   const std::atomic<uint8_t>& abandoned;  // by the device, where no worker can undo it
   // Asked before the first byte, and again before any that would move about a millisecond after the answer.

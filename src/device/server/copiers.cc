@@ -44,8 +44,8 @@ class Job {
   }
 
   void work(unsigned seat, pid_t thread) {
-    net::Leash leash{copy_.board->seats[seat], copy_.board->revoked[copy_.leash], abandoned_,
-                     copy_.may_go_on};
+    net::Leash leash{copy_.board->seats[seat], copy_.board->reach, copy_.board->revoked[copy_.leash],
+                     abandoned_, copy_.may_go_on};
     threads_[seat] = thread;
     for (size_t index = next_++; index < slices_.size(); index = next_++) {
       const Copied copied = copy_on_leash(slices_[index].to, slices_[index].from, leash);

@@ -83,7 +83,7 @@ class LeashTest : public testing::Test {
   Copied copy_around(const std::function<void()>& meanwhile) {
     std::optional<Stall> stall(&target.bytes()[kSize / 2]);
     auto copied = std::async(std::launch::async, [this] {
-      net::Leash leash{board.seats[0], board.revoked[0], abandoned, may_go_on};
+      net::Leash leash{board.seats[0], board.reach, board.revoked[0], abandoned, may_go_on};
       return copy_on_leash(target.bytes().data(), source.bytes(), leash);
     });
     EXPECT_TRUE(stall->holds_a_thread(kPatience));
@@ -94,11 +94,19 @@ class LeashTest : public testing::Test {
 
   File source{kSize, std::byte{1}};
   File target{kSize};
-  net::Board board{};
+  net::Board board{.reach = net::reachable_cores()};
   std::atomic<uint8_t> abandoned = 0;
   std::atomic<bool> is_wanted = true;
   const std::function<bool()> may_go_on = [this] { return is_wanted.load(); };
 };
+
+// As when the device's CPU set grows. Such a copy could not be stopped while the device is paused.
+TEST_F(LeashTest, NothingIsCopiedOnACoreThatTheWorkerCannotReach) {
+  const cpu_set_t nowhere{};
+  net::Leash leash{board.seats[0], nowhere, board.revoked[0], abandoned, may_go_on};
+  EXPECT_EQ(copy_on_leash(target.bytes().data(), source.bytes(), leash), Copied::kFailed);
+  EXPECT_EQ(std::ranges::count(target.bytes(), std::byte{1}), 0);
+}
 
 TEST_F(LeashTest, ACopyThatWasInterruptedGoesOn) {
   EXPECT_EQ(copy_around([] {}), Copied::kAll);
