@@ -7,3 +7,19 @@
 - **Cost.** `extent add` reads the pool once more, which takes 1 s beside a paused device.
 - **Measured** through a proxy at 0.8 s, once each with one device and with two: `status` takes 6 s, `extent list` 11, `release` 14 and `add` 11 to 19. A round trip of over 1 s still counts as silence.
 - **Test.** `Quorum.AStatusWaitsForADistantDeviceOnlyWhileThatAnswers`, and the long `test_commands_do_not_call_a_very_distant_device_silent`.
+
+## Still open: a round trip of over 1 s
+
+Until its first answer, a distant device looks like a paused one, so each second of patience is paid beside every paused device. An attempt gave a command's links 4 s in place of 1:
+
+| | Now | With 4 s |
+|---|---|---|
+| `status` at a round trip of 1.5 s | fails | works, in 9.1 s |
+| `fence` at 1.5 s | fails | fails, since its first reading outlasts the timeout |
+| `status` at 3 s | fails | fails |
+| `status` or `health` beside a paused device | 2.1 s | 4.1 s |
+| `extent reclaim` beside one | 6.0 s | 9.1 s |
+
+Each ran once. It moved the limit for reads alone, and slowed the commands that an outage calls for, so it was taken out. `test_a_round_trip_of_3_s_is_no_silence` is expected to fail.
+
+`extent reclaim` was suspected of waiting a minute for its count of blocks, since it gives `held_by` 60 s. It does not: beside a paused device that call ends after 1.0 s. The minute passes only while a device answers.

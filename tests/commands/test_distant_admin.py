@@ -90,6 +90,13 @@ def test_commands_do_not_call_a_very_distant_device_silent(one_cluster, from_afa
         assert from_afar(command).returncode == 0
 
 
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a link that is quiet for 1 s is taken for dead", raises=AssertionError)
+def test_a_round_trip_of_3_s_is_no_silence(from_afar, monkeypatch):
+    monkeypatch.setitem(globals(), "ONE_WAY", 1.5)
+    assert from_afar("status", check=False).returncode == 0
+
+
 def test_a_missing_manager_is_still_named_over_a_distant_link(one_cluster, from_afar):
     for manager in one_cluster.managers:
         manager.kill()
