@@ -272,6 +272,15 @@ def test_hints_and_epochs_outlive_a_restart_of_every_device(members, holder, ask
     wait_until(lambda: [asker.get(key) for key in values] == [*values.values()])
 
 
+@pytest.mark.parametrize("devices", [1])
+def test_an_idle_users_first_call_after_a_devices_restart_works(members, holder, asker, open_cache):
+    assert holder.set("key", b"value") and asker.set("key", b"value")  # which leaves a reply unread
+    restart_devices(members, holder)
+    private = open_cache(members, 1)
+    wait_until(lambda: holder.set("other", b"") and private.set("other", b""))
+    assert asker.set("new", b"value")
+
+
 @pytest.mark.parametrize("lost", [0, 1])
 def test_a_new_device_gets_the_hints_and_brings_back_nothing_cleared(members, holder, asker, lost):
     members.tenure("device", "drain", lost)  # so that the values lie on the other

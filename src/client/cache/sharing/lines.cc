@@ -15,6 +15,7 @@ constexpr Duration kLongestTurn = 20ms;
 // A caller polls for so long after bytes have moved, or the device would have to wake it for every piece.
 constexpr Duration kPollFor = 200us;
 constexpr int kTripsOfPatience = 4;
+constexpr int kMostTurnsToCatchUp = 8;  // others can go on sending
 
 }  // namespace
 
@@ -220,7 +221,13 @@ void Lines::begin(Waits waits, bool needs_latest_grant) {
   waits_ = std::move(waits);
   began_ = asked_at_ = loop_.now();
   interrupted_ = false;
-  turn(began_);
+  // The end of a connection shows only in the turn after the frames that an earlier call left unread. The
+  // keeper turns all the time.
+  for (int turns = seat_ ? kMostTurnsToCatchUp : 1; turns > 0; --turns) {
+    const Instant moved_before = moved_at_;
+    turn(began_);
+    if (moved_at_ == moved_before || interrupted_) break;
+  }
   if (needs_latest_grant || began_ >= granted_at_ + kGrantLasts) follow_grant();
   const auto is_awaited = [this](size_t device) { return lines_[device]->awaits_credential(); };
   while (seat_ && !interrupted_ && std::ranges::any_of(members(in_pool_), is_awaited)) {
