@@ -10,6 +10,7 @@ from faults import paused
 from fixtures import PATIENT
 from harness import BLOCK, is_running, pause, wait_until
 from keepers import restart_keeper
+from sharing import start_members
 from tenure.cache import Cache
 from values import MIB, forks, spawn_user
 
@@ -211,6 +212,20 @@ result = not cache.set("set", b"new")
 cache.delete("deleted")
 """)
     assert cache.get_many(["set", "deleted", "kept"]) == [None, None, kept]
+
+
+@pytest.mark.release_only  # the sanitizers need terabytes of address space
+def test_a_shared_set_that_cannot_map_the_whole_index_only_fails(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    cache = open_cache(cluster, shared=True)
+    assert all(cache.set_many({"set": b"old", "kept": b"old"}))
+    assert cluster.spawn_worker().execute(f"""
+import resource
+size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_AS, (size + {1024 * MIB}, resource.RLIM_INFINITY))
+result = not tenure.cache.Cache({str(cluster.dir)!r}, 0, timeout=20, shared=True).set("set", b"new")
+""")
+    assert cache.get_many(["set", "kept"]) == [None, b"old"]
 
 
 @forks

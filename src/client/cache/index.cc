@@ -171,6 +171,7 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
 }
 
 std::optional<Location> Index::find(const HashedKey& name, Duration patience) const {
+  if (mapped_entries_ != kMaxEntries) return std::nullopt;
   // During a replacement, a walk can pass the new entry before it is complete and reach the old one after it
   // is erased. A second walk then finds the new one.
   for (SeenEntries last; header().offers == 0 && !is_retired();) {

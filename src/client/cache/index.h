@@ -65,6 +65,7 @@ class Index {
   HashedKey name_of(std::string_view name_space, std::string_view key) const;
 
   // Where the key's value lies, unless a device that holds some of it has been silent for over `patience`.
+  // An index that is mapped only for erasing finds nothing.
   std::optional<Location> find(const HashedKey& name, Duration patience) const;
   // Counts as a use of the value.
   void touch(EntryRef ref) const;
