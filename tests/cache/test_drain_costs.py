@@ -179,6 +179,25 @@ def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open
         assert dropped() == 16 - other.stats().values == 8
 
 
+@pytest.mark.release_only
+def test_a_drains_counts_outlast_a_restart_of_the_agent_and_a_fence(configure, open_cache):
+    def counts():
+        return cluster.json("host", "drain", 0)["cache"]
+
+    cluster = start_members(configure, hosts=1)
+    cache = open_cache(cluster)
+    fill(cache, 7, 100)
+    assert counts()["dropped_private"] == 7
+    time.sleep(12)  # for longer than its keeper repeats them
+    with keeper_paused(cache):
+        cluster.agents[0].restart()
+        cluster.connect(0)  # so the agent has named its workers again
+        assert counts() and counts()["dropped_private"] == 7
+    cluster.tenure("fence", 0)
+    cluster.wait_attached()
+    assert wait_until(counts)["dropped_private"] == 7
+
+
 def test_a_drain_that_begins_between_two_keepers_reports_no_earlier_drains_losses(configure, open_cache):
     cluster = start_members(configure, hosts=1, devices=2, size="64MiB")
     cache = open_cache(cluster)

@@ -16,7 +16,6 @@ constexpr int kReportRepeats = 40;  // since a store is lost with its link
 }  // namespace
 
 DrainReporter::DrainReporter(Worker& worker, const Index& index) : worker_(worker), index_(index) {
-  if (!std::ranges::equal(bytes_of(report()), bytes_of(DrainReport()))) repeats_ = kReportRepeats;
   tend();  // ahead of the release of the last block
 }
 
@@ -27,6 +26,9 @@ void DrainReporter::change(absl::FunctionRef<void(DrainReport&)> edit) {
 }
 
 void DrainReporter::tend() {
+  // After a fence, and on an added device, its slot begins with a blank report.
+  const bool is_blank = std::ranges::equal(bytes_of(report()), bytes_of(DrainReport()));
+  if (!is_blank && library::GrantReader::update(worker_, grant_)) repeats_ = kReportRepeats;
   if (repeats_ == 0) return;
   --repeats_;
   library::GrantReader::report_drains(worker_, report());

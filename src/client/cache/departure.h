@@ -4,6 +4,7 @@
 #include "client/cache/sharing/lender.h"
 #include "client/cache/store.h"
 #include "core/protocol/drain_report.h"
+#include "core/protocol/grant.h"
 
 namespace tenure::cache {
 
@@ -22,6 +23,7 @@ class DrainReporter {
  private:
   Worker& worker_;
   const Index& index_;
+  Grant grant_;
   int repeats_ = 0;
 };
 

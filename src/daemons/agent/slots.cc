@@ -1,5 +1,8 @@
 #include "daemons/agent/slots.h"
 
+#include "core/config/keeper_file.h"
+#include "core/protocol/drain_report.h"
+
 namespace tenure::agent {
 namespace {
 
@@ -134,9 +137,17 @@ Task<Status> Slots::reconcile() {
   auto labelled = labelled_;
   for (const auto& [slot, member] : context_.state.members) {
     const bool may_be_wrong = labelled_[raw(slot)] != member.use && epoch_of(slot, member.use);
-    if (!may_be_wrong && std::ranges::count(opening, slot) == 0) continue;
+    const bool opens = std::ranges::count(opening, slot) > 0;
+    if (!may_be_wrong && !opens) continue;
     const SlotLabel label = label_of(member);
-    sent.push_back(commands_.store(layout_.labels.at(Layout::slot_index(head_, slot)), bytes_of(label)));
+    const Address address = layout_.labels.at(Layout::slot_index(head_, slot));
+    // A keeper that joined an earlier agent has its report there.
+    if (!opens && labelled_[raw(slot)] == Use{} && member.name == kCacheKeeperName) {
+      sent.push_back(commands_.store(address, bytes_of(label).first(kDrainReportOffset)));
+      sent.push_back(commands_.store(address + offsetof(SlotLabel, version), bytes_of(label.version)));
+    } else {
+      sent.push_back(commands_.store(address, bytes_of(label)));
+    }
     labelled[raw(slot)] = member.use;
   }
   for (const Slot slot : opening) {
