@@ -10,7 +10,7 @@ import pytest
 
 from faults import paused, when_granted
 from harness import BLOCK, TENURE, native_env, wait_until, watch
-from keepers import LARGE, READERS, freeze, index_of, keeper_paused, stop_keeper
+from keepers import LARGE, READERS, freeze, index_of, keeper_paused, restart_keeper, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members
 from values import MIB, spawn_user, value_of
 
@@ -196,6 +196,25 @@ def test_a_drains_counts_outlast_a_restart_of_the_agent_and_a_fence(configure, o
     cluster.tenure("fence", 0)
     cluster.wait_attached()
     assert wait_until(counts)["dropped_private"] == 7
+
+
+def test_a_drain_reports_its_losses_though_a_keeper_has_begun_to_count_anew(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2, size="64MiB")
+    cache = open_cache(cluster)
+    fill(cache, 20)
+    assert cluster.json("device", "drain", 0)["cache"]["dropped_without_room"] == 4
+    cluster.tenure("device", "add", "--size", "16MiB", check=False)  # for which the next drain waits
+    argv = [TENURE, "device", "drain", "1", "--wait", "10m", "--dir", cluster.dir]
+    drain = subprocess.Popen(
+        argv, env=native_env(), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    )
+    with drain, contextlib.ExitStack() as stack:
+        stack.callback(drain.kill)
+        assert drain.stderr.readline()  # its first word of progress
+        restart_keeper(cluster, cache)
+        cluster.device_daemon(2).start()
+        said = drain.communicate(timeout=300)[0]
+    assert f"Dropped {16 - cache.stats().values} cached values" in said
 
 
 def test_a_drain_that_begins_between_two_keepers_reports_no_earlier_drains_losses(configure, open_cache):

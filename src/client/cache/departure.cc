@@ -41,7 +41,8 @@ void Departure::begin() {
   if (resumes) return;
   unshared_ = 0;
   reporter_.change([](DrainReport& report) {
-    report = {.host_drains = report.host_drains + 1, .by_devices = report.by_devices};
+    report = {
+        .host_drains = report.host_drains + 1, .series = report.series, .by_devices = report.by_devices};
   });
 }
 
@@ -129,6 +130,7 @@ void Departure::note(const Will::Tally& tally, bool has_ended) {
               tally.passed_on,
               {tally.without_room, tally.out_of_reach},
               unshared_,
+              report.series,
               report.by_devices};
   });
 }

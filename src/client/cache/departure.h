@@ -56,7 +56,7 @@ class Departure {
   const Instant started_ = Instant::clock::now();
   std::optional<Instant> since_;
   std::shared_ptr<BequestNews> bequest_;             // once the last writers have finished
-  uint64_t unshared_ = reporter_.report().unshared;  // values that have made way for it
+  uint32_t unshared_ = reporter_.report().unshared;  // values that have made way for it
   Instant turned_at_ = started_;
 };
 

@@ -1,5 +1,6 @@
 #include "client/cache/relocation.h"
 
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include "client/library/grant_reader.h"
@@ -202,12 +203,18 @@ void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_sha
   const uint64_t count = store_.count_values([&](const IndexEntry& entry) {
     return (!only_shared || is_shared(entry.space)) && store_.has_piece_in(entry, ids);
   });
-  reporter_.change([&](DrainReport& report) { report.by_devices.*cause += count; });
+  reporter_.change([&](DrainReport& report) {
+    if (report.series == 0) report.series = randombytes_random() | 1;
+    report.by_devices.*cause += count;
+  });
 }
 
 void Relocation::suspend() {
-  if (waiting_.empty() && frozen_.empty() && !copying_.valid())
-    reporter_.change([](DrainReport& report) { report.by_devices = {}; });
+  if (!waiting_.empty() || !frozen_.empty() || copying_.valid()) return;
+  reporter_.change([](DrainReport& report) {
+    report.series = 0;
+    report.by_devices = {};
+  });
 }
 
 // A request does not say why it is made. A drain has made the pool smaller, so it is to blame unless the

@@ -17,8 +17,9 @@ struct DrainReport {
   // Of the host's last drain.
   uint32_t passed_on = 0;
   Dropped shared;
-  uint64_t unshared = 0;
-  Dropped by_devices;  // in all of their drains and in shortages, modulo 2^32
+  uint32_t unshared = 0;
+  uint32_t series = 0;  // tells the next counts from those that an earlier keeper began
+  Dropped by_devices;   // in all of their drains and in shortages, modulo 2^32
 };
 
 inline constexpr uint64_t kDrainReportOffset = sizeof(SlotLabel::name) - sizeof(DrainReport);

@@ -49,12 +49,13 @@ DrainCost cost_of_host_drain(const DrainReport& report) {
 }
 
 DrainCost cost_of_device_drain(const DrainReports& before, const DrainReports& after) {
-  // A keeper that has restarted meanwhile counts from 0.
-  const auto rise = [](uint32_t from, uint32_t to) { return to >= from ? to - from : to; };
+  // A device that was away may have an older one.
+  const auto rise = [](uint32_t from, uint32_t to) { return to >= from ? to - from : 0; };
   DrainReport::Dropped sum;
   for (const auto& [head, report] : after) {
-    const DrainReport::Dropped earlier =
-        before.contains(head) ? before.at(head).by_devices : DrainReport::Dropped();
+    // A keeper that has restarted meanwhile may count from 0.
+    const bool counts_on = before.contains(head) && before.at(head).series == report.series;
+    const DrainReport::Dropped earlier = counts_on ? before.at(head).by_devices : DrainReport::Dropped();
     sum.without_room += rise(earlier.without_room, report.by_devices.without_room);
     sum.out_of_reach += rise(earlier.out_of_reach, report.by_devices.out_of_reach);
   }
