@@ -7,7 +7,7 @@ import time
 import pytest
 
 import tenure
-from faults import dead, paused
+from faults import dead, paused, when_granted
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
@@ -151,6 +151,33 @@ def test_a_host_whose_only_device_is_drained_too_passes_its_values_on(configure,
             cluster.tenure(what, "drain", 0, "--wait", "1s", check=False)
     for what in ("device", "host"):
         cluster.tenure(what, "drain", 0)
+    assert not missing(heir, values)
+
+
+@pytest.mark.release_only
+def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(configure, member, open_cache):
+    def letters_from_the_heir():
+        return sum((line["op"], line.get("to_head")) == ("letter", 0) for line in cluster.log("--head", 1))
+
+    cluster = start_members(configure, devices=2, size="64MiB")
+    leaver, heir, silent = (member(cluster, head) for head in range(3))
+    assert silent.set("key", b"value")  # so it has begun to listen
+    silent.delete("key")
+    wait_until(lambda: cluster.host(2)["blocks"] == 0)
+    cluster.tenure("device", "drain", 1)
+    values = fill(leaver, "left", 1, BLOCK)
+    fill(open_cache(cluster), "private", 15, BLOCK)
+    cluster.tenure("device", "undrain", 1)
+    claim = when_granted(cluster.connect(1).claim, 1)
+    values |= fill(heir, "own", 15, BLOCK)
+    with keeper_paused(silent):  # so the leaver makes no way yet
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: letters_from_the_heir() >= 2)  # it has been offered the value
+        cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
+        claim.release()
+        assert not watch(lambda: heir.stats().evictions, 4)
+    cluster.tenure("host", "drain", 0)
+    cluster.tenure("device", "drain", 1)
     assert not missing(heir, values)
 
 

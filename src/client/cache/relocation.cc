@@ -71,7 +71,11 @@ bool Relocation::step() {
   if (waiting_.empty() && frozen_.empty()) return holder_.has_replaced();
   drop_undrained();
   const Instant now = Instant::clock::now();
-  if (frozen_.empty() && now >= try_again_at_) {
+  if (frozen_.empty() && lender_.inherits()) {
+    // A drained host may need each block that it frees for its next values. Once it has gone, there is room.
+    moved_at_ = tried_at_ = now;
+    refused_for_ = 0s;
+  } else if (frozen_.empty() && now >= try_again_at_) {
     const BlockCount most = std::clamp<BlockCount>(store_.block_count() / kMostFrozen, 1, kMostAtOnce);
     for (; frozen_.size() < most && !waiting_.empty(); waiting_.pop_back()) {
       if (still_holds(waiting_.back()) && store_.freeze(waiting_.back().id))

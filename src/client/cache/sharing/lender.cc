@@ -18,13 +18,15 @@ constexpr Duration kRest = 50ms;
 constexpr Duration kRestBetweenBatches = 10ms;
 // A connection that only listens would never find out that the device's machine has gone.
 constexpr Duration kProbeEvery = 2s;
+constexpr Duration kOffersComeWithin = 5s;  // of each other, while their holder has hope of room here
 
 class Desk : private Lines::Reader {
  public:
   Desk(const std::filesystem::path& agent_socket, Worker& worker, const Index& index, Loans& loans,
-       bool doubts_membership)
+       std::atomic<Instant>& offered_at, bool doubts_membership)
       : index_(index),
         loans_(loans),
+        offered_at_(offered_at),
         lines_(worker, std::nullopt),
         hints_(lines_, index, loans),
         heir_(agent_socket, worker, index) {
@@ -122,6 +124,7 @@ class Desk : private Lines::Reader {
     if (delivery.part != Delivery::Part::kNote || bytes.size() < sizeof(Ask)) return;
     const Errand errand = read_as<Ask>(bytes).errand;
     if (errand == Errand::kInherit) {
+      if (bytes.size() > sizeof(OfferTerms)) offered_at_ = Instant::clock::now();
       is_leaving_ ? Heir::decline(lines_, device, delivery, bytes) : heir_.offer(device, delivery, bytes);
     } else if (errand == Errand::kReceipt && bequest_) {
       bequest_->take_receipt(delivery, bytes);
@@ -170,6 +173,7 @@ class Desk : private Lines::Reader {
 
   const Index& index_;
   Loans& loans_;
+  std::atomic<Instant>& offered_at_;
   Lines lines_;
   DeviceSet refusing_;
   AskQueues asks_;
@@ -208,6 +212,8 @@ bool Lender::answers_for(const Location& value) const {
   return !standing_.enrolled.empty();
 }
 
+bool Lender::inherits() const { return Instant::clock::now() < offered_at_.load() + kOffersComeWithin; }
+
 Standing Lender::standing() const {
   const MutexLock lock(mutex_);
   return standing_;
@@ -234,7 +240,7 @@ void Lender::run(bool doubts_membership, const std::stop_token& stop) {
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
-      (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_, doubts_membership))
+      (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_, offered_at_, doubts_membership))
           .serve(stop, wanted_bequest, note_standing);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());

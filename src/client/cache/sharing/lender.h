@@ -21,6 +21,8 @@ class Lender {
   Standing standing() const;
   // The eras to which shared values must keep, because other devices refuse it. Empty if none does.
   std::vector<Era> confinement() const;
+  // Whether a drained host has offered it values in the last few seconds.
+  bool inherits() const;
   bool has_started() const { return thread_.joinable(); }
   // REQUIRES: no more room will be reserved, since its letters may outlive it.
   void stop() { thread_ = {}; }
@@ -36,6 +38,7 @@ class Lender {
   Worker& worker_;
   const Index& index_;
   Loans& loans_;
+  std::atomic<Instant> offered_at_ = Instant::min();
   mutable Mutex mutex_;
   Standing standing_ ABSL_GUARDED_BY(mutex_);  // with none enrolled while it listens nowhere
   std::shared_ptr<BequestNews> bequest_ ABSL_GUARDED_BY(mutex_);
