@@ -228,3 +228,14 @@ def test_a_host_that_has_not_heard_of_a_new_device_vouches_for_no_delete(configu
         cluster.device_daemon(1).start()
         wait_until(lambda: asker.delete("key") is None)
     wait_until(lambda: asker.delete("key") is False)
+
+
+def test_the_values_of_a_host_that_is_cut_off_from_one_device_are_found(configure, open_cache):
+    cluster = configure(hosts=2, devices=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        asker = open_cache(start_sharing(cluster), 1, WAITS_FOR_HOLDERS, shared=True)
+        with tap.condition("no requests", "worker", 0):
+            holder = open_cache(cluster, 0, shared=True)
+            wait_until(lambda: all(holder.set_many(dict.fromkeys(KEYS, b"value"))), timeout=120)
+            hits(asker)  # which sees the holder on the other device's roll
+            assert hits(asker) == len(KEYS)

@@ -10,15 +10,15 @@ namespace {
 constexpr size_t kMostUnderWay = 1 << 16;  // keys, in all letters: a device holds only so much for one host
 
 // Returns all of the first holder's keys, then the second's, and so on.
-std::vector<Sought> ask_each(Lines& lines, Switchboard& board, Errand errand, std::span<const Head> holders,
-                             std::span<const KeyHash> hashes) {
+std::vector<Sought> ask_each(Lines& lines, Switchboard& board, Errand errand, const Roll& roll,
+                             std::span<const Head> holders, std::span<const KeyHash> hashes) {
   std::vector<Sought> sought(holders.size() * hashes.size());
   Asks asks(lines, errand);
   if (asks.prompt().none()) return sought;
   for (size_t place = 0; place < holders.size(); ++place) {
     if (board.shuns(holders[place])) continue;
-    const size_t device =
-        *std::next(members(asks.prompt()).begin(), static_cast<ptrdiff_t>(place % asks.prompt().count()));
+    const DeviceSet ways = roll.ways_to(holders[place], asks.prompt());
+    const size_t device = *std::next(members(ways).begin(), static_cast<ptrdiff_t>(place % ways.count()));
     std::vector<Sought*> keys;
     for (size_t at = 0; at < hashes.size(); ++at) {
       keys.emplace_back(&sought[place * hashes.size() + at])->asked.hash = hashes[at];
@@ -34,23 +34,30 @@ std::vector<Sought> ask_each(Lines& lines, Switchboard& board, Errand errand, st
 
 // Any one device may have lost its memory, or may be the only one that a keeper has reached.
 Roll load_roll(Lines& lines) {
-  KeeperRoll all{};
+  Roll roll;
   DeviceSet heard;
-  const absl::Cleanup forget = [&] { lines.forget(&all); };
+  const absl::Cleanup forget = [&] { lines.forget(&heard); };
   for (const size_t device : members(lines.prompt())) {
-    const Range range{lines.layout(device).keepers.start, sizeof all};
-    lines.send(device, Op::kLoad, bytes_of(range), &all, [&all, &heard, device](const ReplyView& reply) {
-      if (reply.payload.size() != sizeof all) return;
-      std::ranges::transform(all, read_as<KeeperRoll>(reply.payload), all.begin(), std::bit_or());
+    const Range range{lines.layout(device).keepers.start, sizeof(KeeperRoll)};
+    lines.send(device, Op::kLoad, bytes_of(range), &heard, [&, device](const ReplyView& reply) {
+      if (reply.payload.size() != sizeof(KeeperRoll)) return;
+      note_enrolments(lines, device, read_as<KeeperRoll>(reply.payload), roll.enrolments);
       heard.set(device);
     });
   }
   lines.wait();
-  Roll roll{.is_whole = heard == lines.in_pool()};
-  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
-    if ((all[raw(head) / 64] >> raw(head) % 64 & 1) != 0 && head != lines.head()) roll.others.push_back(head);
-  }
+  roll.is_whole = heard == lines.in_pool();
+  for (const auto& [head, devices] : roll.enrolments) roll.others.push_back(head);
   return roll;
+}
+
+DeviceSet Roll::ways_to(Head keeper, DeviceSet prompt) const {
+  const auto found = enrolments.find(keeper);
+  return found != enrolments.end() && (found->second & prompt).any() ? found->second & prompt : prompt;
+}
+
+bool Roll::lacks_any_on(size_t device) const {
+  return std::ranges::any_of(enrolments, [device](const auto& keeper) { return !keeper.second[device]; });
 }
 
 std::vector<Canvassed> canvass(Lines& lines, Switchboard& board, Errand errand,
@@ -61,7 +68,7 @@ std::vector<Canvassed> canvass(Lines& lines, Switchboard& board, Errand errand,
   for (std::span<const Head> left = roll.others; !left.empty();) {
     const auto holders = left.first(std::min(left.size(), kMostUnderWay / hashes.size() + 1));
     left = left.subspan(holders.size());
-    const std::vector<Sought> answers = ask_each(lines, board, errand, holders, hashes);
+    const std::vector<Sought> answers = ask_each(lines, board, errand, roll, holders, hashes);
     for (size_t at = 0; at < answers.size(); ++at) {
       Canvassed& key = keys[at % hashes.size()];
       if (answers[at].finding == Finding::kThere) {

@@ -10,6 +10,12 @@ namespace tenure::cache {
 struct Roll {
   std::vector<Head> others;  // in order
   bool is_whole = false;
+  Enrolments enrolments;
+
+  // Those of `prompt` through which that keeper can be asked. All of them if none is known.
+  DeviceSet ways_to(Head keeper, DeviceSet prompt) const;
+  // Whether some keeper is not on that device's roll, and so may have no hints there.
+  bool lacks_any_on(size_t device) const;
 };
 
 Roll load_roll(Lines& lines);

@@ -40,11 +40,26 @@ bool HintMoves::were_over(const Lines& lines) {
   return changes_of(lines) == over_after_ && known_since_ <= lines.began();
 }
 
+bool HintMoves::may_lack_a_keeper(const Hints& hints) {
+  const Enrolments& seen = hints.enrolments();
+  const MutexLock lock(mutex_);
+  for (const auto& [head, devices] : seen) keepers_.insert(head);
+  return hints.heard().any() && std::ranges::any_of(keepers_, [&](Head head) {
+           return !seen.contains(head) || seen.at(head) != hints.heard();
+         });
+}
+
+void HintMoves::note_keepers(std::span<const Head> others) {
+  const MutexLock lock(mutex_);
+  keepers_ = {others.begin(), others.end()};
+}
+
 void HintMoves::look(Lines& lines) {
   if (were_over(lines) || lines.prompt() != lines.in_pool()) return;
   const size_t changes = changes_of(lines);
   const Roll roll = load_roll(lines);
   if (!roll.is_whole) return;
+  note_keepers(roll.others);
   std::vector<KeyHash> hashes(roll.others.size());
   std::ranges::transform(roll.others, hashes.begin(), std::bind_front(declaration, changes));
   Hints hints(lines, hashes);

@@ -1,5 +1,6 @@
 #include "client/cache/sharing/hints.h"
 
+#include <bit>
 #include <map>
 #include <numeric>
 
@@ -18,6 +19,15 @@ uint64_t mix(uint64_t bits) {
 }
 
 }  // namespace
+
+void note_enrolments(const Lines& lines, size_t device, const KeeperRoll& roll, Enrolments& enrolments) {
+  for (size_t word = 0; word < roll.size(); ++word) {
+    for (uint64_t bits = roll[word]; bits != 0; bits &= bits - 1) {
+      const auto head = static_cast<Head>(word * 64 + std::countr_zero(bits));
+      if (head != lines.head()) enrolments[head].set(device);
+    }
+  }
+}
 
 size_t hint_device(const KeyHash& hash, DeviceSet devices) {
   std::pair<uint64_t, size_t> best;
@@ -87,10 +97,14 @@ Hints::Hints(Lines& lines, std::span<const KeyHash> hashes) : lines_(lines) {
   std::iota(all.begin(), all.end(), 0);
   in_requests(all, [this](size_t device, const std::vector<size_t>& group) {
     std::vector<Range> ranges;
-    ranges.reserve(group.size());
+    ranges.reserve(group.size() + 1);
     for (const size_t key : group) ranges.push_back({keys_[key].address, sizeof(HintBucket)});
-    lines_.send(device, Op::kLoad, bytes_of_all(ranges), this, [this, group](const ReplyView& reply) {
-      if (reply.payload.size() != group.size() * sizeof(HintBucket)) return;
+    ranges.push_back({lines_.layout(device).keepers.start, sizeof(KeeperRoll)});
+    lines_.send(device, Op::kLoad, bytes_of_all(ranges), this, [this, device, group](const ReplyView& reply) {
+      if (reply.payload.size() != group.size() * sizeof(HintBucket) + sizeof(KeeperRoll)) return;
+      heard_.set(device);
+      note_enrolments(lines_, device, read_as<KeeperRoll>(reply.payload.last(sizeof(KeeperRoll))),
+                      enrolments_);
       for (size_t at = 0; at < group.size(); ++at) {
         keys_[group[at]].bucket = read_as<HintBucket>(reply.payload, at);
         keys_[group[at]].loaded_at = reply.now;

@@ -15,6 +15,10 @@ inline constexpr size_t kMostHintsAtOnce = 1024;
 
 using Holders = absl::InlinedVector<Head, 4>;
 
+// For each other head whose keeper is on one of some devices' rolls, those devices.
+using Enrolments = std::map<Head, DeviceSet>;
+void note_enrolments(const Lines& lines, size_t device, const KeeperRoll& roll, Enrolments& enrolments);
+
 // By rendezvous hashing, so a device that joins or leaves moves only its own share. REQUIRES: there is one.
 size_t hint_device(const KeyHash& hash, DeviceSet devices);
 
@@ -30,6 +34,9 @@ class Hints {
   bool names(size_t key, Head holder) const { return keys_[key].place_of(holder).has_value(); }
   Holders other_holders(size_t key) const;
   bool is_flagged(size_t key) const { return keys_[key].flag().has_value(); }
+  // The devices that have answered, and what their rolls said, which come with the hints.
+  DeviceSet heard() const { return heard_; }
+  const Enrolments& enrolments() const { return enrolments_; }
 
   // Lets other hosts find those keys here, and waits for that. Returns the devices that may lack some.
   DeviceSet publish(std::vector<size_t> keys);
@@ -59,6 +66,8 @@ class Hints {
 
   Lines& lines_;
   std::vector<Key> keys_;
+  DeviceSet heard_;
+  Enrolments enrolments_;
   std::vector<size_t> outraced_;  // these two are for publishing
   std::array<size_t, kMaxDevices> unpublished_{};
 };

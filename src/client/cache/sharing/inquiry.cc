@@ -23,6 +23,10 @@ class Inquiry {
       if (!keys_[at].finding)
         leads.push_back({at, known_holder ? Holders{*known_holder} : hints_.other_holders(at)});
     }
+    if (!known_holder && !leads.empty() && board_.hint_moves().may_lack_a_keeper(hints_)) {
+      roll_ = load_roll(lines_);
+      board_.hint_moves().note_keepers(roll_.others);
+    }
     guess_from_neighbours(leads);
     for (bool asks_again = true; asks_again && !leads.empty();) {
       const DeviceSet prompt = lines_.prompt();
@@ -98,7 +102,8 @@ class Inquiry {
     std::vector<Lead*> doubtful;
     std::vector<KeyHash> hashes;
     for (Lead& lead : leads) {
-      if (may_be_moving || lead.has_left || !hints_.is_loaded(lead.key) || hints_.is_flagged(lead.key)) {
+      if (may_be_moving || lead.has_left || !hints_.is_loaded(lead.key) || hints_.is_flagged(lead.key) ||
+          roll_.lacks_any_on(hints_.device(lead.key))) {
         doubtful.push_back(&lead);
         hashes.push_back(keys_[lead.key].asked.hash);
       }
@@ -113,7 +118,7 @@ class Inquiry {
 
   // A device that has one of the holder's hints has let it listen.
   std::optional<size_t> way_to(Head holder, std::span<Sought* const> keys) const {
-    const DeviceSet prompt = lines_.prompt();
+    const DeviceSet prompt = roll_.ways_to(holder, lines_.prompt());
     if (prompt.none()) return std::nullopt;
     size_t way = *members(prompt).begin();
     for (const Sought* key : keys) {
@@ -186,6 +191,7 @@ class Inquiry {
   const Errand errand_;
   const std::span<Sought> keys_;
   std::vector<std::optional<Head>> found_at_;
+  Roll roll_;  // empty unless some keeper seemed to be missing from a device
 };
 
 }  // namespace
