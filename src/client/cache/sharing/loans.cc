@@ -62,6 +62,12 @@ void Loans::note_epoch(NamespaceId space, ClearEpoch epoch) {
   if (const auto found = epochs_.find(space); found != epochs_.end()) found->second = epoch;
 }
 
+void Loans::forget_epoch_above(NamespaceId space, ClearEpoch epoch) {
+  const MutexLock lock(mutex_);
+  if (const auto found = epochs_.find(space); found != epochs_.end() && found->second > epoch)
+    found->second = {};
+}
+
 void Loans::set_in_use(NamespaceId space, bool is_in_use) {
   const MutexLock lock(mutex_);
   epochs_.erase(space);

@@ -31,6 +31,8 @@ class Loans {
   void note_change(const KeyHash& hash);
   // The shared namespace has got its first value, or lost its last.
   void set_in_use(NamespaceId space, bool is_in_use);
+  // A value has come under that one. A higher one may have been read from memory that has since been lost.
+  void forget_epoch_above(NamespaceId space, ClearEpoch epoch);
 
   // Of the namespaces in use, as last read. 0 where there has been no answer yet.
   std::map<NamespaceId, ClearEpoch> epochs() const;
