@@ -204,3 +204,16 @@ def test_an_empty_devices_table_is_not_read_to_drain_or_undrain_it(tapped):
     with cluster.connect(0).claim(blocks=1):
         cluster.tenure("check")  # to show that a reading is noticed
     assert OPERATOR in readings
+
+
+@pytest.mark.release_only
+def test_a_drain_fails_if_it_is_ended_while_it_looks_at_the_table(tapped):
+    cluster, tap = tapped(size="6GiB", devices=2)
+    occupancy = struct.pack("<QQ", 3 * 2, 0)  # of three segments
+    look = Trap(lambda link, frame: link.head == OPERATOR and frame.endswith(occupancy), 0, 0)
+    tap.traps.append(look)
+    with started(cluster.dir, "device", "drain", "0") as drain:
+        look.wait()
+        cluster.tenure("device", "undrain", 0)
+        look.let_go()
+        assert drain.wait(120) == 1

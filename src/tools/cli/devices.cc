@@ -83,7 +83,9 @@ class DeviceConsole {
       };
       const Status status = loop_.run(view_->pool.scan_table(index_, note, kLongestTableRead));
       if (status != Status::kOk) return {status};
-      if (!is_held) return heads;
+      // The scan shows that nothing is held only if the device has drained all the while.
+      control::Heads after = counts();
+      if (!after.ok() || (!is_held && after.id == heads.id && duty_in(after) == duty_in(heads))) return after;
     }
     return {Status::kMismatch};
   }
@@ -150,6 +152,8 @@ class DeviceConsole {
   }
 
  private:
+  Setting duty_in(const control::Heads& heads) const { return heads.pool_policy().devices[index()].duty; }
+
   net::Loop loop_;
   control::PoolClient client_;
   std::shared_ptr<control::PoolView> view_ = client_.view();
