@@ -221,3 +221,15 @@ def test_a_host_whose_file_lacks_a_device_gets_its_share(start_rack, configure):
             # The share is promised after 10 s of steady demand, and a pause of 0.3 s ends that.
             pauses = [end for start, end in itertools.pairwise(turns) if end - start > 0.3]
             assert pauses and pauses[-1] > turns[-1] - 12 and turns[-1] < turns[0] + 120, most
+
+
+def test_nobody_is_asked_for_room_for_claims_that_no_device_could_hold(configure):
+    cluster = configure(size="1GiB").start()
+    holder, prober = cluster.connect(1, cache=True), cluster.connect(0)
+    requests = holder.release_requests()
+    with holder.claim(blocks=400):
+        for _ in range(20):
+            for blocks in 2048, 1024:
+                with pytest.raises(tenure.Refused):
+                    prober.claim(blocks=blocks)
+            assert requests.get(timeout=0.1) is None

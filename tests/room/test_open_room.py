@@ -31,3 +31,16 @@ def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster.tenure("quota", 0, "1GiB")
     cluster.managers[0].stop()
     assert isinstance(cluster.connect(0).claim_many([200])[0], tenure.Claim)
+
+
+@pytest.mark.xfail(reason="only a worker's largest claim is judged to be hopeless", raises=AssertionError)
+def test_nobody_is_asked_for_room_for_claims_of_two_sizes_above_the_share(configure):
+    cluster = configure(size="1GiB").start()
+    holder, prober = cluster.connect(1, cache=True), cluster.connect(0)
+    requests = holder.release_requests()
+    with holder.claim(blocks=400):
+        for _ in range(600):
+            for blocks in 500, 400:
+                with pytest.raises(tenure.Refused):
+                    prober.claim(blocks=blocks)
+            assert requests.get(timeout=0.1) is None

@@ -1,0 +1,8 @@
+# Claims that could never be granted emptied caches
+
+- **Found by** a model that recorded a pool under load. 0.5.0 has it too.
+- **How it showed.** On a device of 512 blocks with 112 free, a worker asked for 2,048 and then 1,024, again and again. Nothing was granted. Its host's cache lost all 50 values, and another host's 240 of 750. One size with `evict` did the same.
+- **Cause.** The managers drop a worker's standing claim if it is hopeless. But every claim also counts in the worker's pace, and a smaller refused one in its want, which nobody judges. So the pool seemed full.
+- **Fix.** A claim that is larger than every device's capacity counts in neither, and does not stand.
+- **Cost.** None that is known. Such a claim is still refused, or waits.
+- **Test.** `test_nobody_is_asked_for_room_for_claims_that_no_device_could_hold`, and the tester's script with and without `evict`.
