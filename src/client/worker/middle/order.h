@@ -73,6 +73,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   unsigned quota_moves_left = 24;   // another of the host's workers may take what was moved
   bool paused = false;              // it waits for room, for its quota or for the reserve: not for a device
   bool tried_own;                   // the reserve and the outbox have given way to it
+  bool was_not_renewed = false;     // a device has refused it a renewal
   bool needs_reserve = false;       // no refill may take that room again
 };
 
