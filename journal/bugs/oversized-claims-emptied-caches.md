@@ -9,7 +9,7 @@
 
 ## Still open: two sizes that fit a device, but not the share
 
-With 500 and 400 blocks in the same scene, the caches lose just as much. A record names one claim, so the managers can judge only the larger. They never take more than a fair share.
+With 500 and 400 blocks in the same scene, the caches lose just as much. A record names one claim, so the managers can judge only the larger. Other hosts' caches shrink to their shares, and the claimant's own host's cache can lose everything. The finder saw that also under a quota, and beside another host's firm blocks.
 
 An attempt had the managers drop a worker's whole want along with its hopeless claim. The caches then kept all 800 values. But a worker that waited for 500 blocks in a full pool was granted 0 of 100 claims of 4 blocks, in place of 64. So it was taken out.
 A fix needs the record to say which part of the want is of large claims. `test_nobody_is_asked_for_room_for_claims_of_two_sizes_above_the_share` is expected to fail.
