@@ -126,3 +126,15 @@ result = cache.set("first", b"value")
         user.begin("result = cache.set_many({'a': b'1', 'b': b'2'})")
         user.resume()
         assert user.finish() == [True, True]
+
+
+def test_a_cache_at_its_quota_evicts_though_the_refusal_comes_late(configure, open_cache):
+    cluster = configure(hosts=1, devices=2, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster).tenure("quota", 0, "8MiB")
+        patient, cache = open_cache(cluster), open_cache(cluster, timeout=1)
+        for key in "abcd":
+            wait_until(lambda key=key: patient.set(key, PAGE))
+        tap.delay = 0.15
+        with tap.condition("slow", "worker"):
+            wait_until(lambda: cache.set("key", b"value"), timeout=60)
