@@ -7,7 +7,7 @@ import time
 import pytest
 
 from faults import dead, paused
-from harness import pause, wait_until
+from harness import pause, wait_until, watch
 from sharing import spawn_member, start_members
 
 
@@ -95,3 +95,17 @@ def test_a_clear_spares_every_other_namespace(configure, open_cache):
     wait_until(lambda: other.set("key", b"value"))
     wait_until(cleared.clear)
     assert other.get("key") == b"value"
+
+
+@pytest.mark.xfail(reason="the set begins a second epoch, and the first wins", raises=AssertionError)
+def test_a_value_that_is_set_on_a_blank_device_outlasts_the_return_of_an_older_one(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    cache = open_cache(cluster, shared=True, timeout=3)
+    wait_until(cache.clear)
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    cluster.device_daemon(1).start()
+    cluster.wait_attached()
+    with dead(cluster.devices[0]):
+        wait_until(lambda: cache.set("key", b"value"))
+    wait_until(lambda: cache.delete("other") is False)  # for which every device must have one epoch
+    assert watch(lambda: cache.get("key") == b"value", 2)
