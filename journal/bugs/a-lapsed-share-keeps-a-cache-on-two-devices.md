@@ -6,4 +6,4 @@
 - **Fix.** With no figures it shuns only if its round trips take over 2 ms, as they do in an overload.
 - **What remains.** On such a link it still evicts beside room for those 5 s. To ask every device there would deepen an overload.
 - **A wrong guess.** The recent changes to shares and quotas were suspected. The rule is older than they are.
-- **Test.** `LapsedFigures` in `figures_test.cc`.
+- **Test.** `LapsedFigures` in `figures_test.cc`. Its `ExpectedToFailNorOneOnASlowLinkAtAll` shows what remains.
