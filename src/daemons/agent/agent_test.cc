@@ -219,9 +219,12 @@ TEST_F(AgentTest, KeepsItsTimeToFollowANewAddressThroughRestartsUntilThatIsUndon
   ASSERT_GT(excuse, device::kStart + kGrace);
   pool.pass(5s);
   pool.run(host.agent->stop());
+  const DeviceTime asked = rig.record(0).grace_until;
+  EXPECT_GE(asked, excuse);
+  EXPECT_LE(asked, std::max(excuse, device::kStart + pool.now().time_since_epoch() + kGrace));
   host.start();
   pool.pass(5s);
-  EXPECT_GE(rig.record(0).grace_until, excuse);
+  EXPECT_EQ(rig.record(0).grace_until, asked);
   manager_dials(pool.sites[0].endpoint.address);
   pool.pass(5s);
   EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
