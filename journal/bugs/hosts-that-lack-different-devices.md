@@ -5,4 +5,4 @@
 - **Cause.** The pool was not full, and only hosts that lacked exactly the same devices were given a level of their own.
 - **Fix.** A host's devices are shared among all who have no others, the smallest sets first. Files lack only the latest devices, so their sets lie within each other. The two hosts now hold 1,020 and 1,012.
 - **Limit.** Cuts in the network can leave sets that only overlap. Those are not weighed, and promise 12 does not apply during a fault.
-- **Test.** `ConfinedHost.SharesWithOneThatLacksFewerDevices`.
+- **Test.** `ConfinedHost.SharesWithOneThatLacksFewerDevices`. `WaterLevelTest.ExpectedToFailSoDoHostsWhoseDevicesOnlyOverlap` shows the limit.

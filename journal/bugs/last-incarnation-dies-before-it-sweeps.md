@@ -7,4 +7,4 @@
 - **Fix.** Such an agent sweeps in its predecessor's name, and then fences it. If it dies meanwhile, the next agent carries on. The device could sweep within the attach instead, but that would hold a lane for a whole sweep, and would not help with a device of 0.5.0.
 - **Cost.** That fence comes one sweep later.
 - **What remains.** The fence follows even if the sweep fails, as on a broken link. With every head wrapped, that still needs a manager.
-- **Test.** `AgentTest.SweepsForTheLastIncarnationOfAWrapIfThatDiedFirst`.
+- **Test.** `AgentTest.SweepsForTheLastIncarnationOfAWrapIfThatDiedFirst`. `AgentWithNoManager.ExpectedToFailAttachesAfterAWrapThoughItsSweepWasCutOff` shows what remains: two minutes after the link is back, the host is still locked out. Without the cut it attaches.

@@ -19,4 +19,4 @@ In a real overload that admits at most four more accesses a second, and they cou
 Up to eight unused turns are now saved, and a host counts as untried for an access over twice as long as any that it has booked. The rate of trials is the same.
 With 1,000 hosts that seldom ask, at twice the device's pace, the goodput stays at 96%, with 20 misses in 10 s. 64 newcomers at once leave an overload 98%.
 A tenth newcomer at the same instant can be refused, but nine more hosts then have accesses under way, and no miss has shown whether the device can bear them.
-The tests are `NorSeveralNewcomersNorOneThatBeganWithAShortAccess` and `ACrowdOfNewcomersDoesNotSpoilAnOverloadsGoodput`.
+The tests are `NorSeveralNewcomersNorOneThatBeganWithAShortAccess` and `ACrowdOfNewcomersDoesNotSpoilAnOverloadsGoodput`. `ExpectedToFailNorATenthNewcomerAtOneInstant` shows the refusal that remains. It can come sooner, since slow hosts use turns too.

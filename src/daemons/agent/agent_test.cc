@@ -1,5 +1,6 @@
 #include "daemons/agent/agent.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -608,6 +609,33 @@ TEST_F(AgentTest, SweepsForTheLastIncarnationOfAWrapIfThatDiedFirst) {
   pool.pass(50ms);
   EXPECT_EQ(rig.record(0).stale, 0);
   EXPECT_EQ(rebooted.agent->standings(), std::vector{Status::kOk});
+}
+
+// A known issue: see journal/bugs/last-incarnation-dies-before-it-sweeps.md.
+TEST(AgentWithNoManager, ExpectedToFailAttachesAfterAWrapThoughItsSweepWasCutOff) {
+  struct : control::TestPool {
+    std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                               Link::Observer& observer) override {
+      const bool is_lost = cuts_bulk && credential.identity.purpose == Purpose::kBulk;
+      return TestPool::dial(is_lost ? Endpoint{"1"} : endpoint, credential, observer);
+    }
+    bool cuts_bulk = true;
+  } pool;
+  pool.has_lanes = true;
+  device::Rig& rig = pool.add(1100);
+  pool.add(1100);  // where the lost links lead
+  pool.sites.pop_back();
+  pool.down[1] = true;
+  ASSERT_EQ(rig.claim(rig.worker(0), 0), Status::kOk);
+  while (rig.try_attach(0) == Status::kOk) {
+    if (raw(rig.record(0).tenancy.number()) % 1024 == 0) rig.drain();
+  }
+  ASSERT_EQ(rig.try_attach(0), Status::kUnswept);
+  const Host rebooted(pool);
+  pool.pass(30s);
+  pool.cuts_bulk = false;
+  pool.pass(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebooted.agent->standings(), std::vector{Status::kOk}), "");
 }
 
 // The host has the last incarnation that can begin before a sweep, and a second machine has just fenced it.

@@ -1,6 +1,7 @@
 // Many workers' lines on a model of a device, which shares its time equally among the hosts that have work.
 #include "device/memory/bookings.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -220,6 +221,20 @@ TEST_F(Crowd, NorSeveralNewcomersNorOneThatBeganWithAShortAccess) {
     offer(2, 300ms, 16);
   }
   EXPECT_EQ(hosts.back().refused, 0);
+}
+
+// A known issue: see journal/bugs/slow-hosts-make-an-idle-device-busy.md.
+TEST_F(Crowd, ExpectedToFailNorATenthNewcomerAtOneInstant) {
+  add_hosts(26, 1);
+  for (size_t host = 0; host < 16; ++host) hosts[host].most_per_step = kBytesPerStep / 128;
+  offer(2, 7s, 16);
+  forget_counts();
+  for (size_t host = 16; host < 26; ++host) ask(hosts[host], 32 * kMiB);
+  pass(kTimeout * 2 / 3);
+  for (size_t host = 16; host < 26; ++host) {
+    ASSERT_TRUE(hosts[host].refused > 0 || hosts[host].good_bytes > 0);  // so there was time to spare
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum(&Host::refused), 0), "");
 }
 
 TEST_F(Crowd, ACrowdOfNewcomersDoesNotSpoilAnOverloadsGoodput) {
