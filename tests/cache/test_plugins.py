@@ -1087,6 +1087,19 @@ class TestBetweenHosts:
             assert complete(reader, reader.submit_batch_get(["a"], [target])) == (True, [True])
         assert bytes(target) == b"page"
 
+    def test_sglang_finds_a_stages_pools_beside_a_server_that_has_fewer(self, make_storage):
+        def stage(rank, head, has_draft):
+            extra = {"shared": True, "head": head}
+            storage = make_storage(interface_v1=1, pp_rank=rank, pp_size=2, extra=extra)
+            if has_draft:
+                storage.register_mem_host_pool_v2(HostPool(), "draft")
+            return storage
+
+        assert all(stage(1, 0, False).batch_set_v1(["other"], range(4)))
+        second, drafts = stage(1, 1, True), [transfer("draft", "a")]
+        assert second.batch_set_v2(drafts) == {"draft": [True]} and all(second.batch_set_v1(["a"], range(4)))
+        assert stage(0, 0, True).batch_exists_v2(["a"], drafts, about_stage(1)).kv_hit_pages == 1
+
     def test_sglang(self, make_storage):
         source, target = HostPool(), HostPool()
         source.kv[:] = np.random.default_rng(1).random(source.kv.shape)

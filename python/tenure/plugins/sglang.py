@@ -255,7 +255,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         if stage in (None, self._stage):
             return self._prefixes
         # Another host's private cache is out of sight, and likeliest to have what this one has.
-        if not (note := self._stages.look_up(self._layout_of(stage) + self._pipeline)):
+        if not (note := self._stages.look_up(self._layout_of(stage) + self._pipeline, self._kinds.values())):
             return {} if self._sees_all_stages else self._prefixes
         return {name: note[kind] for name, kind in self._kinds.items() if kind in note}
 

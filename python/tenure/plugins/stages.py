@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
-import json
 import time
+from collections.abc import Iterable
 
 from tenure.cache import Cache
 
 
 class Stages:
-    """A note has the prefix of each of a stage's pools."""
+    """A note has the prefix of one of a stage's pools. Other servers may have other pools, and a shared get
+    may return any host's copy of a key, so no key holds several.
+    """
 
     def __init__(self, cache: Cache) -> None:
         self._cache = cache
@@ -18,20 +20,19 @@ class Stages:
         self._announced: dict[str, str] = {}
 
     def announce(self, stage: str, prefixes: dict[str, str]) -> None:
-        """For after each transfer, so that the note is evicted after the pages."""
-        if prefixes == self._announced and self._cache.touch(stage):
+        """For after each transfer, so that the notes are evicted after the pages."""
+        notes = {stage + pool: prefix.encode() for pool, prefix in prefixes.items()}
+        if prefixes == self._announced and all(self._cache.touch_many(notes)):
             return
-        # Another server's note may have other pools.
-        if self._cache.set(stage, json.dumps(self._read(stage) | prefixes).encode()):
+        if all(self._cache.set(key, note) for key, note in notes.items()):
             self._announced = dict(prefixes)
 
-    def look_up(self, stage: str) -> dict[str, str] | None:
+    def look_up(self, stage: str, pools: Iterable[str]) -> dict[str, str] | None:
         if stage not in self._known or time.monotonic() >= self._read_again_at[stage]:
             self._read_again_at[stage] = time.monotonic() + 1
-            if note := self._read(stage):
-                self._known[stage] = note
+            if notes := {pool: note.decode() for pool in pools if (note := self._read(stage + pool))}:
+                self._known[stage] = self._known.get(stage, {}) | notes
         return self._known.get(stage)
 
-    def _read(self, stage: str) -> dict[str, str]:
-        note = self._cache.get(stage) if self._cache.exists(stage) else None
-        return dict(json.loads(note or b"{}"))
+    def _read(self, key: str) -> bytes | None:
+        return self._cache.get(key) if self._cache.exists(key) else None
