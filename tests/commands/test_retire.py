@@ -201,7 +201,8 @@ def test_an_empty_devices_table_is_not_read_to_drain_or_undrain_it(tapped):
     cluster.tenure("device", "drain", 0)
     cluster.tenure("device", "undrain", 0)
     assert OPERATOR not in readings
-    with cluster.connect(0).claim(blocks=1):
+    cluster.tenure("device", "drain", 1)  # so that the claim lies on the tapped device
+    with when_granted(cluster.connect(0).claim, 1):
         cluster.tenure("check")  # to show that a reading is noticed
     assert OPERATOR in readings
 
