@@ -148,3 +148,27 @@ The new tests on processes were read for races, and run under seeded stalls, all
 
 - **A full pool's drain dropped more values while its own releases were held up.** Of 32, it dropped 1 with the leaver's link held for 0.5 s, 2 with 1.5 s and 3 with 5 s. `83eafcad` fixes that, with a test.
 - **A drain could end with no counts just after its keeper's restart.** The scene of `test_a_keeper_that_restarts_in_its_drain_counts_on` showed it in 2 of 40 stalled runs. No value was lost, and the same command had the counts 2 s later. `DrainReporter` sent the inherited report only at its first tick, by when the last block could be gone. With a wait for that report, none of 60 runs showed it. A keeper now sends it as it starts, which `test_a_keeper_reports_an_inherited_drain_before_it_releases_a_block` forces.
+
+## The fourth review
+
+A model that wrote none of them read the checks that the third review had put back, and each test that was added or changed after `9d500b31`. It planted no old bug, so "as strict" rests on reading and on the authors' own runs.
+
+| Change | Verdict |
+|---|---|
+| `c3f4fc5f`, `8292a375`, `140e0aa7` | Stricter. The wipe's 10 s are over three times what its timers take |
+| `f6b738bd`, `81e3144a` | As strict, and on a made-up clock |
+| `61239e34`'s expected failures | Those that are left failed in every run. A failure of their set-up would count too, as with most here |
+| `a70ae776` | It was looser. Since `5e68b289` the grace is at most 60 s from the stop, and a restart leaves it exactly as it is |
+| `d2e090b2`: the paused keeper is watched for 1 s, not 30 | The old bug failed the set at once. A slow machine could only hide it |
+| `60a6e37f`, `67be7ff2`, `0c58ca1c`, `666333f8`, and the other expected failures that became tests | Stricter |
+| `60675c57`: a device is hidden by a `/dev/shm` of its own | As strict. The old scene is now a test that passes |
+| `b10b65bd`: the runbook asks from the incident's start | As strict, but see below |
+
+### Failures by chance
+
+Most new tests on processes ran 17 times under seeded stalls, 14 of them at once beside 12 busy loops on three cores, and twenty of them 14 times more. Most also ran with pauses of up to 3 s between their own lines. None ran under a sanitizer.
+
+- **`test_an_empty_devices_table_is_not_read_to_drain_or_undrain_it` failed in 1 of 17 runs.** Its last step shows that a reading is noticed, but its claim could lie on the device with no wiretap. With the claim forced there it fails. It is now forced onto the other, and 30 of 30 runs passed.
+- **The runbook's incident could begin within the second by which its removal is dated,** and `--since` would rightly exit with 1. That was not seen, but little more than a rotation of 1.3 s lay between them. The example now waits for a second.
+
+The reviewer wrote those two changes and the bound, and turned the slow link's case of `LapsedFigures` into an expected failure with the same scene. No other model has read them.
