@@ -5,11 +5,19 @@
 - **Cause.** The managers drop a worker's standing claim if it is hopeless. But every claim also counts in the worker's pace, and a smaller refused one in its want, which nobody judges. So the pool seemed full.
 - **Fix.** A claim that is larger than every device's capacity counts in neither, and does not stand.
 - **Cost.** None that is known. Such a claim is still refused, or waits.
-- **Test.** `test_nobody_is_asked_for_room_for_claims_that_no_device_could_hold`, and the tester's script with and without `evict`.
+- **Test.** `test_nobody_is_asked_for_room_for_claims_above_a_device_or_a_share`, and the tester's script with and without `evict`.
 
-## Still open: two sizes that fit a device, but not the share
+## Sizes that fit a device, but not the share
 
-With 500 and 400 blocks in the same scene, the caches lose just as much. A record names one claim, so the managers can judge only the larger. Other hosts' caches shrink to their shares, and the claimant's own host's cache can lose everything. The finder saw that also under a quota, and beside another host's firm blocks.
+With 500 and 400 blocks in the same scene, the caches lost just as much. A record names one claim, so the managers could judge only the larger. The finder saw that also under a quota, and beside another host's firm blocks.
 
-An attempt had the managers drop a worker's whole want along with its hopeless claim. The caches then kept all 800 values. But a worker that waited for 500 blocks in a full pool was granted 0 of 100 claims of 4 blocks, in place of 64. So it was taken out.
-A fix needs the record to say which part of the want is of large claims. `test_nobody_is_asked_for_room_for_claims_of_two_sizes_above_the_share` is expected to fail.
+- **First attempt.** The managers dropped a worker's whole want along with its hopeless claim. The caches kept all 800 values. But a worker that waited for 500 blocks in a full pool was granted 0 of 100 claims of 4 blocks, in place of 64.
+- **Not built.** The worker could judge by its own share, but it has figures only after its want has made room short. Leaving every large refused claim out of the want would starve one that fits behind one that does not.
+- **Fix.** If all of a worker's latest claims were large, and it has let go of nothing for a second, its record names the smallest. Where no claim of its stands, the managers judge that one too, and count at most that much as its want. Any small claim leaves the want as it was.
+- **Result.** The caches keep all 800 values with two sizes, once or repeated, with `evict`, with `claim_many([400, 400])`, and with a probe that halves from 512 until it is granted 64.
+- **Cost.** A flag in the record, which managers of 0.5.0 ignore. Workers of 0.5.0 do not set it. A worker whose large claims have had no grant for a second wants only one of them, unless one that could be granted stands.
+
+## Still open: hopeless claims between small ones
+
+A worker that also claims 16 blocks or fewer, or releases, still wants what its hopeless claims add up to. With claims of 500, 400 and 1, the caches were left with 0 of 50 and 510 of 750 values. The first attempt covered this, and starved the small claims.
+A fix needs a second want in the record, whose 32 bytes are used up. `test_nobody_is_asked_for_room_for_claims_above_the_share_between_small_ones` is expected to fail.

@@ -223,13 +223,14 @@ def test_a_host_whose_file_lacks_a_device_gets_its_share(start_rack, configure):
             assert pauses and pauses[-1] > turns[-1] - 12 and turns[-1] < turns[0] + 120, most
 
 
-def test_nobody_is_asked_for_room_for_claims_that_no_device_could_hold(configure):
+@pytest.mark.parametrize("sizes", [(2048, 1024), (500, 400)])
+def test_nobody_is_asked_for_room_for_claims_above_a_device_or_a_share(configure, sizes):
     cluster = configure(size="1GiB").start()
     holder, prober = cluster.connect(1, cache=True), cluster.connect(0)
     requests = holder.release_requests()
     with holder.claim(blocks=400):
         for _ in range(20):
-            for blocks in 2048, 1024:
+            for blocks in sizes:
                 with pytest.raises(tenure.Refused):
                     prober.claim(blocks=blocks)
             assert requests.get(timeout=0.1) is None
