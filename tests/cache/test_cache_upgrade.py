@@ -8,9 +8,10 @@ import struct
 import pytest
 
 import tenure
+from faults import paused
 from harness import is_running, pause, wait_until
 from keepers import index_of, overwrite, restart_keeper, stop_keeper
-from sharing import start_members
+from sharing import WAITS_FOR_HOLDERS, start_members
 from tenure.cache import Cache
 from values import MIB, program, value_of
 
@@ -161,6 +162,17 @@ def test_a_user_that_greets_as_before_0_4_0_is_refused(one_cluster, open_cache):
     wait_until(lambda: "0.3.0: upgrade it" in index_of(one_cluster).with_suffix(".log").read_text())
 
 
+def assert_found_by_0_5(cluster, values):
+    source = f"""
+import time
+cache, end = Cache(sys.argv[1], 0, shared=True, timeout=30), time.monotonic() + 30
+while not (found := all(map(cache.exists, {[*values]}))) and time.monotonic() < end:
+    time.sleep(0.05)
+print(found)"""
+    with program(source, cluster.dir, release="ab55d306") as user:
+        assert user.stdout.read() == "True\n"
+
+
 def test_a_program_of_0_5_finds_a_value_of_which_its_own_host_has_lost_a_copy(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     loser, holder = (open_cache(cluster, head, shared=True) for head in range(2))
@@ -169,11 +181,27 @@ def test_a_program_of_0_5_finds_a_value_of_which_its_own_host_has_lost_a_copy(co
     os.kill(keeper := loser.stats().keeper_pid, signal.SIGKILL)
     wait_until(lambda: (stats := loser.stats()) and stats.keeper_pid != keeper)
     assert loser.set("other", b"value") and all(holder.set_many(values))
-    source = f"""
-import time
-cache, end = Cache(sys.argv[1], 0, shared=True, timeout=30), time.monotonic() + 30
-while not (found := all(cache.exists_many({[*values]}))) and time.monotonic() < end:
-    time.sleep(0.05)
-print(found)"""
-    with program(source, cluster.dir, release="ab55d306") as user:
-        assert user.stdout.read() == "True\n"
+    assert_found_by_0_5(cluster, values)
+
+
+def test_a_program_of_0_5_finds_values_whose_hints_return_to_a_device_with_old_ones(configure, open_cache):
+    def hint_accesses(device, head):
+        lines = cluster.log("--device", device)
+        return sum(line.get("area") == "cache-hints" and line["head"] == head for line in lines)
+
+    cluster = start_members(configure, hosts=2)
+    loser, holder = (open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True) for head in range(2))
+    values = {f"page-{number}": b"value" for number in range(32)}
+    assert all(loser.set_many(values)) and holder.set("other", b"value")
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    cluster.device_daemon(1).start()
+    wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
+    wait_until(lambda: hint_accesses(1, 0) and hint_accesses(1, 1))
+    wait_until(lambda: None not in loser.delete_many(values))
+    wait_until(lambda: all(holder.set_many(values)))
+    cluster.tenure("device", "drain", 1)
+    before = hint_accesses(0, 0)
+    with paused(cluster.agents[1]):  # so the loser's keeper hears of it first
+        cluster.tenure("device", "remove", 1)
+        wait_until(lambda: hint_accesses(0, 0) > before)
+    assert_found_by_0_5(cluster, values)

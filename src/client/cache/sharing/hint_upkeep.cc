@@ -3,6 +3,7 @@
 #include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/hint_moves.h"
 #include "client/cache/sharing/hints.h"
+#include "client/cache/sharing/inquiry.h"
 
 namespace tenure::cache {
 namespace {
@@ -75,7 +76,11 @@ void HintUpkeep::refresh_some() {
   for (size_t at = 0; at < hashes.size(); ++at) {
     if (has(hashes[at])) own.push_back(at);
   }
+  const bool have_moved =
+      !std::ranges::all_of(own, [&](size_t at) { return hints.names(at, lines_.head()); });
   doubted_ |= hints.publish(std::move(own));
+  if (have_moved)
+    doubt_other_holders(lines_, hints, hashes);  // the device may have some from an earlier time
   if (raw(next_) < index_.entries_used()) return;
   refreshing_.reset();
   if ((doubted_ & pool_).none()) doubted_ |= HintMoves::declare_over(lines_);

@@ -12,8 +12,8 @@ namespace tenure::cache {
 std::vector<std::optional<Head>> inquire(Lines& lines, Switchboard& board, const Hints& hints, Errand errand,
                                          std::span<Sought> keys, std::optional<Head> known_holder = {});
 
-// For a setter. Has the other hosts that the hints name check theirs, since a keeper that starts empty knows
-// of none, and a program of 0.5.0 reads only a key's first.
+// For a publisher. Has the other hosts that the hints name check theirs, since a keeper that starts empty
+// knows of none, and a program of 0.5.0 reads only a key's first.
 void doubt_other_holders(Lines& lines, const Hints& hints, std::span<const KeyHash> hashes);
 
 }  // namespace tenure::cache

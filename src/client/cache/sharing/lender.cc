@@ -128,7 +128,7 @@ class Desk : private Lines::Reader {
       is_leaving_ ? Heir::decline(lines_, device, delivery, bytes) : heir_.offer(device, delivery, bytes);
     } else if (errand == Errand::kReceipt && bequest_) {
       bequest_->take_receipt(delivery, bytes);
-    } else if (delivery.from.box != kKeepersBox) {
+    } else if (delivery.from.box != kKeepersBox || errand == Errand::kCheckHints) {
       asks_.add(device, delivery, bytes);
       answer_asks();
     }
