@@ -9,3 +9,4 @@
 - **Cost.** 128 bytes and one logged access in each request for hints. While some keeper is missing from a device, one more round trip for others' values, and three more for a miss there.
 - **What is left.** A keeper stays on the roll until its host is fenced on that device, so its values can miss until then. A keeper that started after the cut is not known to a process until that has loaded some hint from a device which the keeper reaches.
 - **Test.** `test_the_values_of_a_host_that_is_cut_off_from_one_device_are_found`.
+- **A tester of the fix**, a model, stalled the asker's link to the other device for one call. The asker took the rolls that it could load for all, forgot the holder, and missed until some call loaded hints from that device. It now forgets keepers only when every device has answered. While a device is down, a keeper that has left therefore costs each call that round trip. The test now stops that device too.

@@ -239,3 +239,7 @@ def test_the_values_of_a_host_that_is_cut_off_from_one_device_are_found(configur
             wait_until(lambda: all(holder.set_many(dict.fromkeys(KEYS, b"value"))), timeout=120)
             hits(asker)  # which sees the holder on the other device's roll
             assert hits(asker) == len(KEYS)
+            for key in KEYS[:8]:  # some of which have their hints on the device that lacks the holder
+                with dead(cluster.devices[1]):
+                    asker.exists(key)
+                wait_until(lambda key=key: asker.exists(key))

@@ -25,7 +25,7 @@ class Inquiry {
     }
     if (!known_holder && !leads.empty() && board_.hint_moves().may_lack_a_keeper(hints_)) {
       roll_ = load_roll(lines_);
-      board_.hint_moves().note_keepers(roll_.others);
+      if (roll_.is_whole) board_.hint_moves().note_keepers(roll_.others);
     }
     guess_from_neighbours(leads);
     for (bool asks_again = true; asks_again && !leads.empty();) {
