@@ -6,4 +6,6 @@
 - **Fix.** In a pool of several devices, such an order sets no ceiling if the device has refused the renewal itself, which one that is merely full does not. The next batch that asks them all still sets one.
 - **A first version** never took a ceiling from such an order. A full pool that is short of packets then recovered more slowly from a burst, which a placement test showed: 8,657 grants a second where it needs 8,960.
 - **A second** went by the other devices' last known free blocks. It failed that test too, and the drains evicted again in 2 of 3 runs.
-- **Test.** `Take.MayStillGrowAfterADrainingDeviceHasRefusedARenewal`.
+- **A tester of the fix**, a model, still saw evictions in 3 of 4 runs with five devices. An order whose dropped blocks had gone meanwhile searched the draining device, so no renewal was refused. Such an order now sets a ceiling only if the figures show a share or a race for the last blocks. 4 of 4 runs pass, and so does the burst.
+- **What is left, from reading.** Under a quota's share that rarer case still sets the ceiling.
+- **Tests.** `Take.MayStillGrowAfterADrainingDeviceHasRefusedARenewal` and `Take.MayStillGrowAfterARenewalWhoseBlocksAreGoneHasSearchedADrainingDevice`.

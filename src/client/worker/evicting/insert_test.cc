@@ -581,6 +581,21 @@ TEST(Take, MayStillGrowAfterADrainingDeviceHasRefusedARenewal) {
   EXPECT_GE(cache.core.claimer().growth(1), Cache::kBlocks / 2);
 }
 
+TEST(Take, MayStillGrowAfterARenewalWhoseBlocksAreGoneHasSearchedADrainingDevice) {
+  Cache cache(2);
+  ASSERT_TRUE(cache.add({4}));
+  const size_t device = cache.pool.rigs[0].record(0).owned > 0 ? 0 : 1;
+  cache.drain(device);
+  const Instant now = cache.pool.now();
+  std::optional<bool> renewed;
+  cache.core.claimer().order(
+      {.blocks = 4, .began = now, .deadline = now + 1s, .customer = Customer::kStock, .renews_on = device},
+      [&renewed](const Result<Handle>& batch) { renewed = batch.ok(); });
+  while (!renewed) cache.pool.pass(100us);
+  EXPECT_EQ(renewed, false);
+  EXPECT_GE(cache.core.claimer().growth(1), Cache::kBlocks / 2);
+}
+
 TEST(Insert, EndsOneVictimOnADeviceWhoseDrainTheFiguresDoNotYetShow) {
   Cache cache(2);
   for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
