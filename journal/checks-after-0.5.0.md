@@ -166,7 +166,7 @@ A model that wrote none of them read the checks that the third review had put ba
 
 ### Failures by chance
 
-Most new tests on processes ran 17 times under seeded stalls, 14 of them at once beside 12 busy loops on three cores, and twenty of them 14 times more. Most also ran with pauses of up to 3 s between their own lines. None ran under a sanitizer.
+Most new tests on processes ran 17 times under seeded stalls, 14 of them at once beside 12 busy loops on three cores, and twenty of them 14 times more. Most also ran with pauses of up to 3 s between their own lines. Those of `52ea7420`, `7e468898` and `4622147b` passed, or failed as expected, in 106 stalled runs. None ran under a sanitizer.
 
 - **`test_an_empty_devices_table_is_not_read_to_drain_or_undrain_it` failed in 1 of 17 runs.** Its last step shows that a reading is noticed, but its claim could lie on the device with no wiretap. With the claim forced there it fails. It is now forced onto the other, and 30 of 30 runs passed.
 - **The runbook's incident could begin within the second by which its removal is dated,** and `--since` would rightly exit with 1. That was not seen, but little more than a rotation of 1.3 s lay between them. The example now waits for a second.
