@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tenure
 from harness import BLOCK, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper
 from sharing import start_members, start_sharing
@@ -135,6 +136,21 @@ def test_a_cache_at_its_quota_evicts_though_the_refusal_comes_late(configure, op
         patient, cache = open_cache(cluster), open_cache(cluster, timeout=1)
         for key in "abcd":
             wait_until(lambda key=key: patient.set(key, PAGE))
+        tap.delay = 0.15
+        with tap.condition("slow", "worker"):
+            wait_until(lambda: cache.set("key", b"value"), timeout=60)
+
+
+def test_a_cache_in_a_full_pool_evicts_though_the_refusal_comes_late(configure, open_cache):
+    cluster = configure(devices=2, size=128 * BLOCK, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        patient, cache = open_cache(start_sharing(cluster)), open_cache(cluster, timeout=1)
+        for key in "abcd":
+            wait_until(lambda key=key: patient.set(key, PAGE))
+        rival, claims = cluster.connect(1), []
+        with contextlib.suppress(tenure.Refused):
+            while True:
+                claims.append(rival.claim(1))
         tap.delay = 0.15
         with tap.condition("slow", "worker"):
             wait_until(lambda: cache.set("key", b"value"), timeout=60)
