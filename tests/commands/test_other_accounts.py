@@ -10,6 +10,7 @@ import pytest
 
 import tenure
 from harness import TENURE, Daemon, remove_live, wait_until
+from keepers import restart_keeper
 from tenure.cache import Cache
 from values import spawn_user
 
@@ -100,6 +101,20 @@ def test_the_account_that_made_a_cluster_in_roots_folder_is_no_stranger(configur
     for path in (cluster.dir / owned, cluster.runtime):
         os.chown(path, STRANGER, STRANGER)
     assert cluster.connect().claim(1).release()
+
+
+@needs_root
+def test_an_inherited_index_takes_the_rights_of_the_agents_socket(configure):
+    cluster = configure(hosts=1).start()
+    socket = cluster.runtime / "host-0.sock"
+    index = socket.with_suffix(".cache.index")
+    with Cache(cluster.dir, 0, timeout=60) as cache:
+        assert cache.set("key", b"value")
+        os.chown(index, -1, STRANGER)
+        index.chmod(0o666)
+        restart_keeper(cluster, cache)
+        wait_until(lambda: cache.get("key") == b"value")
+    assert len({(file.stat().st_gid, stat.S_IMODE(file.stat().st_mode)) for file in (socket, index)}) == 1
 
 
 @needs_root

@@ -81,7 +81,10 @@ class WatchedFile {
 std::unique_ptr<Index> open_index(const Path& agent_socket, bool damaged) {
   const Path path = keeper_file(agent_socket, "index");
   try {
-    if (auto index = Index::open(path); index && !damaged && index->header().offers > 0) return index;
+    if (auto index = Index::open(path); index && !damaged && index->header().offers > 0) {
+      share_if_own(agent_socket, path);  // the last keeper may have had another group
+      return index;
+    }
   } catch (const OtherVersion& error) {
     spdlog::warn("the cache starts empty: {}", error.what());
   }
