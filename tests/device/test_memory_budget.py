@@ -301,6 +301,16 @@ def test_devices_of_two_pools_divide_their_cgroup_wherever_their_memory_is(confi
     wait_until(lambda: all(80 < device_of(cluster)["capacity"] < 128 for cluster in pools))
 
 
+def test_a_device_says_again_where_its_memory_is_once_that_note_is_removed(configure):
+    cluster = configure()
+    memory = cluster.runtime / "elsewhere" / "0"
+    cluster.set_config("device", 0, memory=str(memory))
+    (note,) = cluster.start().runtime.glob("device-0.place")
+    note.unlink()
+    wait_until(note.exists)
+    assert str(memory) in note.read_text()
+
+
 @pytest.mark.xfail(reason="neither can read what the other has promised", raises=AssertionError)
 def test_devices_that_cannot_see_each_other_divide_their_cgroup(configure, cgroup):
     first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))

@@ -134,7 +134,7 @@ void list_memory(const Config& config, unsigned index) try {
   const Path& memory = config.device(index).memory;
   if (memory.parent_path() == runtime && memory.extension() == ".memory") {
     remove(note);
-  } else {
+  } else if (read_note(note) != memory) {
     make_runtime_folder({.dir = config.dir, .runtime = runtime});
     write_note(note, memory);
   }
