@@ -14,7 +14,7 @@ With 500 and 400 blocks in the same scene, the caches lost just as much. A recor
 - **First attempt.** The managers dropped a worker's whole want along with its hopeless claim. The caches kept all 800 values. But a worker that waited for 500 blocks in a full pool was granted 0 of 100 claims of 4 blocks, in place of 64.
 - **Not built.** The worker could judge by its own share, but it has figures only after its want has made room short. Leaving every large refused claim out of the want would starve one that fits behind one that does not.
 - **Fix.** If all of a worker's latest claims were large, and it has let go of nothing for a second, its record names the smallest. Where no claim of its stands, the managers judge that one too, and count at most that much as its want. Any small claim leaves the want as it was.
-- **Result.** The caches keep all 800 values with two sizes, once or repeated, with `evict`, with `claim_many([400, 400])`, and with a probe that halves from 512 until it is granted 64.
+- **Result.** The caches keep all 800 values with two sizes, once or repeated, with `evict`, with `claim_many([400, 400])`, and with a probe that halves from 512 until it is granted 64. So they do with claims that fit only a draining or dead device, which a tester of the first fix had found.
 - **Cost.** A flag in the record, which managers of 0.5.0 ignore. Workers of 0.5.0 do not set it. A worker whose large claims have had no grant for a second wants only one of them, unless one that could be granted stands.
 
 ## Still open: hopeless claims between small ones
