@@ -233,3 +233,24 @@ def test_extents_that_were_released_leave_room_in_the_inbox(configure):
     given(cluster.connect(0))
     repeated = fabric.add(1, "kv", 1, id="job")
     assert (repeated.accepted, repeated.ranges) == (True, named.ranges)
+
+
+@pytest.mark.xfail(reason="the block is the claim's until the device answers", raises=pytest.fail.Exception)
+@pytest.mark.release_only
+def test_a_release_ends_the_permits_of_a_claim_whose_give_is_open(tapped):
+    cluster, tap = tapped()
+    giver, sibling = cluster.connect(0), cluster.connect(0)
+    claim = giver.claim(200)
+    permit = claim.permit()
+    for _ in range(100):  # the last step, and each repeat of it
+        tap.trap("worker", "cas", head=0, least=4000)
+
+    def give_is_left_open():
+        with pytest.raises(tenure.Unavailable) as failure:
+            claim.give(1, "kv", timeout=1)
+        return "either on offer or the claim's again" in str(failure.value)
+
+    wait_until(give_is_left_open)
+    claim.release()
+    with pytest.raises(tenure.NotOwner):
+        sibling.store(0, b"stale", permit=permit, timeout=60)
