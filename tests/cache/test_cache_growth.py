@@ -111,6 +111,15 @@ def test_a_set_that_times_out_fails_none_with_a_longer_timeout(one_cluster, open
     assert stored.result()
 
 
+def test_a_failed_dial_hides_no_value_of_a_keeper_that_the_process_has_greeted(one_cluster, open_cache):
+    other, user = open_cache(one_cluster), one_cluster.spawn_worker(0)
+    assert other.set("key", b"value")
+    user.execute(f"import tenure.cache\ncache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=60)")
+    with keeper_paused(other):  # so it does not make the socket again
+        (one_cluster.runtime / "host-0.cache.sock").unlink()
+        assert user.execute("result = not cache.set('new', b'value') and cache.get('key') == b'value'")
+
+
 @pytest.mark.parametrize("shared", [False, True])
 def test_the_first_sets_after_a_keepers_restart_are_stored(configure, open_cache, shared):
     """Their process was paused, so it has yet to notice the restart."""

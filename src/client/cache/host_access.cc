@@ -258,7 +258,8 @@ void HostAccess::lose_keeper(const std::exception& why) {
   {
     const MutexLock lock(mutex_);
     if (std::exchange(keeper_answers_, false)) changed_.notify_all();
-    keeper_dead_ |= dynamic_cast<const NoKeeper*>(&why) != nullptr;
+    // Another thread may have greeted the next keeper meanwhile.
+    keeper_dead_ |= dynamic_cast<const NoKeeper*>(&why) != nullptr && (!anchor_ || anchor_->has_ended());
     const auto* const silence = dynamic_cast<const SilentKeeper*>(&why);
     waited_in_vain_ = silence != nullptr ? std::max(waited_in_vain_, silence->waited()) : 0s;
     if (std::exchange(warned_, true) || stopping_) return;
