@@ -708,6 +708,7 @@ def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storag
         ("torchao_config", "int4wo-128"),
         ("modelopt_quant", "fp8"),
         ("load_format", "dummy"),
+        ("load_format", "flash_rl"),
     ]:
         assert not server(**{name: value}).exists("a")
 

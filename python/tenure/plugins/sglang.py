@@ -87,7 +87,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         model, sizes = (namespace, storage_config.model_name), describe(storage_config, *_CONFIG_FIELDS)
         rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
         server = unusual(_server_args(), **_SERVER_DEFAULTS)
-        server += load_format_among(_server_args(), "dummy", "bitsandbytes")
+        server += load_format_among(_server_args(), "dummy", "bitsandbytes", "flash_rl")
         rest = (*server, direct, rank, tokens_alone, version_of("sglang"))
         self._layout_of: Callable[[object], str] = lambda stage: digest(*model, [str(stage), *sizes], *rest)
         self._stage = getattr(storage_config, "pp_rank", None)
