@@ -56,6 +56,7 @@ void Relocation::add(std::span<const BlockId> ids, std::span<const uint64_t> ask
     moved_at_ = tried_at_ = added_at_;
     refused_for_ = 0s;
     next_eviction_ = 1;
+    has_yielded_ = false;
   }
   for (const BlockId id : ids) waiting_.push_back({id, holder_.permit(id)});
 }
@@ -72,7 +73,8 @@ bool Relocation::step() {
   drop_undrained();
   const Instant now = Instant::clock::now();
   if (frozen_.empty() && lender_.inherits()) {
-    // A drained host may need each block that it frees for its next values. Once it has gone, there is room.
+    // A drained host may need each block that it frees for its next values.
+    has_yielded_ = true;
     moved_at_ = tried_at_ = now;
     refused_for_ = 0s;
   } else if (frozen_.empty() && now >= try_again_at_) {
@@ -191,6 +193,8 @@ void Relocation::judge_failure(bool failed, bool met_quota) {
   refused_for_ += std::min(now - before, kLongestRefusal);
   if (!devices.host_may_hold || refused_for_ <= (awaits_managers ? kQuotaMovesWithin : kRoomComesWithin))
     return;
+  // Only once, since others may take the room that this makes.
+  if (!met_quota && std::exchange(has_yielded_, false) && evict_colder_elsewhere(devices.drains)) return;
   const bool is_at_quota = met_quota && !awaits_managers;
   if (is_at_quota || next_eviction_ == kEvictionsGrowBy) refused_for_ = 0s;
   evict_coldest(is_at_quota ? (waiting_.size() - 1) / kRoundsAtQuota + 1 : next_eviction_);
@@ -230,6 +234,20 @@ void Relocation::note_shortage(std::span<const BlockId> given_up) {
   report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
 }
 
+// Heirlooms take free room however cold they are, and it may have been the room for these moves.
+bool Relocation::evict_colder_elsewhere(const std::map<uint64_t, bool>& drains) {
+  const auto lacking =
+      std::ranges::count_if(waiting_, [this](const Move& move) { return still_holds(move); });
+  std::vector<BlockId> ids = store_.coldest_blocks(
+      static_cast<BlockCount>(lacking), [&](BlockId id) { return drains.contains(raw(store_.era_of(id))); });
+  std::erase_if(ids, [&](BlockId id) { return drains.at(raw(store_.era_of(id))); });
+  if (ids.empty()) return false;
+  spdlog::info("giving back {} blocks on other devices, to make room for hotter ones", ids.size());
+  evict({ids.begin(), ids.end()});
+  refused_for_ = 0s;
+  return true;
+}
+
 // A few at first, since other hosts may yet make room for the rest.
 void Relocation::evict_coldest(size_t count) {
   std::set<BlockId> ids;
@@ -238,6 +256,10 @@ void Relocation::evict_coldest(size_t count) {
   }
   next_eviction_ = std::min<size_t>(kEvictionsGrowBy * next_eviction_, kMaxCacheBlocks);
   spdlog::info("giving back {} blocks, for which the other devices have no room", ids.size());
+  evict(ids);
+}
+
+void Relocation::evict(const std::set<BlockId>& ids) {
   report(ids, &DrainReport::Dropped::without_room);
   store_.evict_blocks(std::vector(ids.begin(), ids.end()));
   tried_at_ = Instant::clock::now();

@@ -46,7 +46,10 @@ class Relocation {
   void judge_failure(bool failed, bool met_quota);
   using Cause = uint32_t DrainReport::Dropped::*;
   void report(const std::set<BlockId>& ids, Cause cause, bool only_shared = false);
+  // False if no block on a device that serves is colder than those that wait.
+  bool evict_colder_elsewhere(const std::map<uint64_t, bool>& drains);
   void evict_coldest(size_t count);
+  void evict(const std::set<BlockId>& ids);
 
   Worker& worker_;
   BlockHolder& holder_;
@@ -64,6 +67,7 @@ class Relocation {
   Instant made_way_at_{};
   Instant try_again_at_{};
   size_t next_eviction_ = 1;  // blocks
+  bool has_yielded_ = false;  // to a drained host's offers
 };
 
 }  // namespace tenure::cache
