@@ -198,6 +198,23 @@ def test_a_drains_counts_outlast_a_restart_of_the_agent_and_a_fence(configure, o
     assert wait_until(counts)["dropped_private"] == 7
 
 
+@pytest.mark.release_only
+def test_a_devices_drain_counts_no_earlier_losses_of_a_host_that_returns(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
+    fill(cache := open_cache(cluster), 20)
+    assert cluster.json("device", "drain", 0)["cache"]["dropped_without_room"] > 0
+    cluster.tenure("ban", 0)
+    cluster.tenure("device", "undrain", 0)
+    with only_on_device_0(cluster):
+        claim = cluster.connect(1).claim(1, wait=True, timeout=30)
+    with claim:
+        dropped = begin_drain(cluster)
+        cluster.tenure("unban", 0)
+        wait_until(lambda: cache.set("again", b"value"))
+        time.sleep(1)  # in which its keeper repeats its report
+    assert dropped() == 0
+
+
 def test_a_drain_reports_its_losses_though_a_keeper_has_begun_to_count_anew(configure, open_cache):
     cluster = start_members(configure, hosts=1, devices=2, size="64MiB")
     cache = open_cache(cluster)

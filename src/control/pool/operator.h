@@ -28,8 +28,9 @@ struct DeviceStatus {
   Heads heads;                        // heads.status says whether it was reached
   std::vector<WorkerStatus> workers;  // the slots of live heads that are in use or hold blocks
   Backing backing{};
-  Policy policy;                        // this device's own copy
-  std::vector<PolicyRecord> records{};  // by Head, with the device's allotment of each quota
+  Policy policy;                               // this device's own copy
+  std::vector<PolicyRecord> records{};         // by Head, with the device's allotment of each quota
+  std::vector<WorkerStatus> former_workers{};  // of heads that are not live. They may come back
 };
 
 struct PoolStatus {

@@ -186,7 +186,6 @@ int drain(const Common& common, const DeviceFlags& flags) {
   ServerName server = Roll::of(heads.header).server;
   device.stop_asking();  // a head has room for only a few requests
   const control::PoolStatus before = device.status();
-  const DrainReports earlier = drain_reports(before);
   bool holds_off = awaits_a_device(before);
   // New memory that still waits for the policy does not drain yet, but grants nothing.
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
@@ -226,7 +225,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
                                            "{} blocks are still held on it. Wait longer, or take them with "
                                            "`tenure device remove {} --force`.",
                                            heads.held(), device.index());
-  const DrainCost cost = cost_of_device_drain(earlier, drain_reports(device.status()));
+  const DrainCost cost = cost_of_device_drain(before, drain_reports(device.status()));
   report(common,
          {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty}, {"cache", cost.counts}},
          fmt::format("Device {} grants no more claims, and {}{}", device.index(), state, cost.sentences));

@@ -19,6 +19,21 @@ DrainCost cost_of(DrainReport::Dropped dropped, std::string_view what, std::stri
   return cost;
 }
 
+// A keeper that has restarted since may count from 0, and one whose host was fenced counts on.
+DrainReport::Dropped counted_in(const control::PoolStatus& status, Head head, uint32_t series) {
+  DrainReport::Dropped most;
+  const auto note = [&](const control::WorkerStatus& worker) {
+    if (worker.head != head || !worker.drains || worker.drains->series != series) return;
+    most.without_room = std::max(most.without_room, worker.drains->by_devices.without_room);
+    most.out_of_reach = std::max(most.out_of_reach, worker.drains->by_devices.out_of_reach);
+  };
+  for (const control::DeviceStatus& device : status.devices) {
+    std::ranges::for_each(device.workers, note);
+    std::ranges::for_each(device.former_workers, note);
+  }
+  return most;
+}
+
 }  // namespace
 
 // A device that was away may have an older one.
@@ -48,14 +63,12 @@ DrainCost cost_of_host_drain(const DrainReport& report) {
   return cost;
 }
 
-DrainCost cost_of_device_drain(const DrainReports& before, const DrainReports& after) {
+DrainCost cost_of_device_drain(const control::PoolStatus& before, const DrainReports& after) {
   // A device that was away may have an older one.
   const auto rise = [](uint32_t from, uint32_t to) { return to >= from ? to - from : 0; };
   DrainReport::Dropped sum;
   for (const auto& [head, report] : after) {
-    // A keeper that has restarted meanwhile may count from 0.
-    const bool counts_on = before.contains(head) && before.at(head).series == report.series;
-    const DrainReport::Dropped earlier = counts_on ? before.at(head).by_devices : DrainReport::Dropped();
+    const DrainReport::Dropped earlier = counted_in(before, head, report.series);
     sum.without_room += rise(earlier.without_room, report.by_devices.without_room);
     sum.out_of_reach += rise(earlier.out_of_reach, report.by_devices.out_of_reach);
   }

@@ -17,6 +17,6 @@ struct DrainCost {
 };
 
 DrainCost cost_of_host_drain(const DrainReport& report);
-DrainCost cost_of_device_drain(const DrainReports& before, const DrainReports& after);
+DrainCost cost_of_device_drain(const control::PoolStatus& before, const DrainReports& after);
 
 }  // namespace tenure::cli
