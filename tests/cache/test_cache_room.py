@@ -56,20 +56,36 @@ def test_a_value_that_another_host_has_cleared_is_wiped(configure, open_cache):
     assert holder.get("later") == b"value"
 
 
-def test_a_cleared_value_goes_though_it_was_inherited_while_a_device_was_away(configure, open_cache):
+def inherit_while_a_device_is_away(configure, open_cache, clears):
+    """Of two namespaces, of which the last that is returned has been cleared so often."""
     cluster = start_members(configure, hosts=2, devices=2)
     cluster.tenure("device", "drain", 1)
     leaver, heir = (open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS) for head in range(2))
     kept = open_cache(cluster, shared=True, namespace="kept", timeout=WAITS_FOR_HOLDERS)
-    assert kept.clear() and kept.set("key", b"value") and leaver.set("key", b"a secret")
+    assert all(kept.clear() for _ in range(clears))
+    assert kept.set("key", b"value") and leaver.set("key", b"a secret")
     assert heir.set("own", b"value")
     cluster.devices[1].stop()
     cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
     wait_until(lambda: heir.stats().values == 3)
     cluster.devices[1].start()
+    return leaver, heir, kept
+
+
+def test_a_cleared_value_goes_though_it_was_inherited_while_a_device_was_away(configure, open_cache):
+    leaver, heir, kept = inherit_while_a_device_is_away(configure, open_cache, clears=1)
     # A clear fails until the device is back, and its epoch may lie behind that of the other namespace.
     wait_until(lambda: leaver.clear() and heir.stats().values == 1)
     assert kept.get("key") == b"value"
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="an offer has one epoch for all namespaces", raises=pytest.fail.Exception)
+def test_it_goes_though_another_namespace_was_cleared_often(configure, open_cache):
+    leaver, heir, _ = inherit_while_a_device_is_away(configure, open_cache, clears=300)
+    wait_until(leaver.clear)
+    if not watch(lambda: heir.stats().values == 1, 5):
+        pytest.fail("it is still there")
 
 
 @pytest.mark.release_only

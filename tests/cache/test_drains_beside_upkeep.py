@@ -266,6 +266,39 @@ def test_what_an_heir_loses_after_its_keepers_restart_does_not_count_as_passed_o
     assert cluster.json("host", "drain", 0, "--wait", "3m")["cache"]["passed_on"] == 2
 
 
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a lost value looks like a deleted one", raises=pytest.fail.Exception)
+def test_a_drain_counts_the_values_that_a_fence_takes_from_it(configure, open_cache):
+    cluster = start_members(configure)
+    with drain_held_after_one_value(cluster, open_cache) as (leaver, _):
+        cluster.tenure("fence", 0)
+        wait_until(lambda: leaver.stats().values == 0)
+    counts = cluster.json("host", "drain", 0)["cache"] or {}
+    if sum(counts.values()) != 3:
+        pytest.fail(f"it says {counts}")
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a deleted value looks like a lost one", raises=pytest.fail.Exception)
+def test_a_value_that_is_deleted_while_its_device_is_away_does_not_count_as_dropped(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2)
+    leaver, heir = (open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS) for head in range(2))
+    hasty = open_cache(cluster, shared=True, timeout=2)
+    cluster.tenure("device", "drain", 0)
+    assert leaver.set("deleted", bytes(BLOCK))
+    cluster.tenure("device", "undrain", 0)
+    cluster.devices[1].stop()
+    wait_until(lambda: hasty.set("passed on", VALUE))
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: heir.stats().values == 1)  # so the drain has looked at both
+    hasty.delete("deleted")
+    wait_until(lambda: leaver.stats().values == 0)
+    cluster.devices[1].start()
+    counts = cluster.json("host", "drain", 0)["cache"]
+    if counts["dropped_out_of_reach"]:
+        pytest.fail(f"it says {counts}")
+
+
 def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
     cluster = start_members(configure)
     with drain_held_after_one_value(cluster, open_cache) as (leaver, _):

@@ -154,31 +154,100 @@ def test_a_host_whose_only_device_is_drained_too_passes_its_values_on(configure,
     assert not missing(heir, values)
 
 
-@pytest.mark.release_only
-def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(configure, member, open_cache):
-    def letters_from_the_heir():
-        return sum((line["op"], line.get("to_head")) == ("letter", 0) for line in cluster.log("--head", 1))
-
+def start_with_three_members(configure, member):
+    """Two devices of 16 blocks, all free."""
     cluster = start_members(configure, devices=2, size="64MiB")
     leaver, heir, silent = (member(cluster, head) for head in range(3))
     assert silent.set("key", b"value")  # so it has begun to listen
     silent.delete("key")
     wait_until(lambda: cluster.host(2)["blocks"] == 0)
+    return cluster, leaver, heir, silent
+
+
+def begin_to_drain_host_0(cluster):
+    """Returns once host 1 has been offered its values."""
+
+    def letters_from_the_heir():
+        return sum((line["op"], line.get("to_head")) == ("letter", 0) for line in cluster.log("--head", 1))
+
+    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    wait_until(lambda: letters_from_the_heir() >= 2)
+
+
+def fill_both_devices(cluster, leaver, private, mover):
+    """Host 0 gets device 0, and host 1 the other. Returns the values, and a claim of the last block."""
     cluster.tenure("device", "drain", 1)
     values = fill(leaver, "left", 1, BLOCK)
-    fill(open_cache(cluster), "private", 15, BLOCK)
+    fill(private, "private", 15, BLOCK)
     cluster.tenure("device", "undrain", 1)
     claim = when_granted(cluster.connect(1).claim, 1)
-    values |= fill(heir, "own", 15, BLOCK)
+    return values | fill(mover, "own", 15, BLOCK), claim
+
+
+@pytest.mark.release_only
+def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(configure, member, open_cache):
+    cluster, leaver, heir, silent = start_with_three_members(configure, member)
+    values, claim = fill_both_devices(cluster, leaver, open_cache(cluster), heir)
     with keeper_paused(silent):  # so the leaver makes no way yet
-        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        wait_until(lambda: letters_from_the_heir() >= 2)  # it has been offered the value
+        begin_to_drain_host_0(cluster)
         cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
         claim.release()
         assert not watch(lambda: heir.stats().evictions, 4)
     cluster.tenure("host", "drain", 0)
     cluster.tenure("device", "drain", 1)
     assert not missing(heir, values)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="only offers tell a keeper of a host's drain", raises=pytest.fail.Exception)
+def test_it_waits_for_that_room_though_the_offers_pause(configure, member, open_cache):
+    cluster, leaver, heir, silent = start_with_three_members(configure, member)
+    _, claim = fill_both_devices(cluster, leaver, open_cache(cluster), heir)
+    with claim, keeper_paused(silent):
+        begin_to_drain_host_0(cluster)
+        with keeper_paused(leaver):
+            cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
+            if watch(lambda: heir.stats().evictions, 60):
+                pytest.fail("it has evicted")
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="only offers tell a keeper of a host's drain", raises=pytest.fail.Exception)
+def test_a_private_cache_waits_for_that_room_too(configure, member, open_cache):
+    cluster = start_members(configure, devices=2, size="64MiB")
+    leaver, private, silent = member(cluster, 0), open_cache(cluster, 1), member(cluster, 2)
+    assert silent.set("key", b"value")  # so it has begun to listen
+    silent.delete("key")
+    wait_until(lambda: cluster.host(2)["blocks"] == 0)
+    _, claim = fill_both_devices(cluster, leaver, open_cache(cluster), private)
+    with claim, keeper_paused(silent):
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
+        if watch(lambda: private.stats().evictions, 60):
+            pytest.fail("it has evicted")
+
+
+@pytest.mark.release_only
+def test_inherited_values_make_room_for_hotter_ones_on_a_drained_device(configure, member):
+    cluster, leaver, heir, silent = start_with_three_members(configure, member)
+    cluster.tenure("device", "drain", 1)
+    worker = cluster.connect(2)
+    room, rest = (when_granted(worker.claim, blocks) for blocks in (4, 12))
+    cluster.tenure("device", "undrain", 1)
+    filler = when_granted(worker.claim, 8)
+    fill(leaver, "cold", 4, BLOCK)
+    hot = fill(heir, "hot", 4, BLOCK)
+    with keeper_paused(silent):  # so the leaver makes no way, and repeats its offers
+        begin_to_drain_host_0(cluster)
+        cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
+        wait_until(lambda: "moving 4 of 4 blocks" in (cluster.runtime / "host-1.cache.log").read_text())
+        assert not missing(heir, hot)
+        room.release()
+        wait_until(lambda: heir.stats().values == 8)
+    filler.release()
+    cluster.tenure("device", "drain", 1)
+    assert not missing(heir, hot)
+    rest.release()
 
 
 @pytest.mark.parametrize("private_blocks", [0, 2])
