@@ -50,3 +50,23 @@ Three runs each, in turn, on a busier host.
 | 643 KiB through the cache over shared memory, read | 5.2, 5.4, 5.9 | 3.0, 4.4, 5.0 |
 
 The take's p99 was worse in two pairs of three, and in each pair it followed the wait for the host. The last row was worse in every pair, which was not traced.
+
+## At `3393a8d8`
+
+Three runs each, in turn. No shared get was timed, though each load of hints now also reads the roll of keepers.
+
+| | 0.5.0 | `3393a8d8` |
+|---|---|---|
+| Take p99, µs | 902, 342, 330 | 380, 348, 379 |
+| Take p50, µs | 93, 75, 74 | 77, 78, 79 |
+| Take and write p99, µs | 15,516, 850, 723 | 846, 1,299, 1,296 |
+| Cores | 20.5, 18.0, 18.0 | 18.2, 18.5, 18.5 |
+| Seconds that the cores waited for their host | 11.7, 1.3, 0.5 | 1.3, 0.8, 2.2 |
+| 32 MiB over shared memory, written, GB/s | 10.2, 7.5, 9.8 | 11.6, 8.8, 8.5 |
+| The same, read | 12.0, 10.5, 9.6 | 10.3, 7.7, 6.6 |
+| 32 MiB encrypted, written | 4.5, 4.9, 4.6 | 4.9, 5.2, 6.0 |
+| The same, read | 4.6, 4.8, 5.1 | 4.3, 4.3, 4.6 |
+| 643 KiB through the cache over shared memory, set | 3.6, 1.9, 2.7 | 3.1, 3.8, 4.1 |
+| The same, read | 4.1, 5.7, 5.8 | 4.0, 4.4, 4.0 |
+
+In the two quiet pairs a take cost about 5% more, and its p99 2 and 15% more. Three kinds of read were slower in every pair: those of 32 MiB by 14 to 31% over shared memory and 6 to 11% encrypted, and the cache's small ones, again, by 4 to 31%. None was traced.
