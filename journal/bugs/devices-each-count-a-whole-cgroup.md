@@ -25,7 +25,7 @@ A model saw by reading that two pools in one cgroup, or on one tmpfs, still coun
 - **Fix.** Such a device leaves a note in its default runtime folder that names the file. `Accounts` decides which folders and notes to believe, in place of a second test of ownership.
 - **Not chosen.** A symbolic link called `.memory`, which commands would take for a memory to guard or free.
 - **Cost.** Such a device makes its default runtime folder even if `runtime` names another.
-- **A tester of the fix**, a model, emptied `/dev/shm` as a logout does. The note was written only at a start, so two pools granted 440 blocks in a tmpfs of 300. A device now looks at its note four times a second, and they grant 214. `test_a_device_says_again_where_its_memory_is_once_that_note_is_removed` shows that.
+- **A tester of the fix**, a model, emptied `/dev/shm` as a logout does. The note was written only at a start, so two pools granted 440 blocks in a tmpfs of 300. A device now looks at its note four times a second, and they grant 214. `test_a_device_says_again_where_its_memory_is_once_that_note_is_removed` shows that. At first it worked the folder out each time, and so made a stray one in 3 of 16 moves of a running cluster's folder, which another model found.
 - **Test.** `test_devices_of_two_pools_divide_their_cgroup_wherever_their_memory_is`.
 
 **Left.** A device cannot see another pool's that is of 0.5.0, runs under another account, or is in another container. It counts only what those have written, as for any other program.

@@ -101,6 +101,18 @@ def test_another_cluster_at_the_path_of_a_moved_one_leaves_it_alone(configure, t
     assert is_kept(claim)
 
 
+def test_a_device_whose_folder_is_moved_makes_no_second_runtime_folder(configure, tmp_path):
+    def is_named_elsewhere():
+        notes = Path("/dev/shm").glob("tenure-*/device-0.place")
+        with contextlib.suppress(OSError):  # another test's
+            return any(str(cluster.runtime) in note.read_text() for note in notes)
+
+    cluster = configure().start()
+    first, cluster.dir, home = cluster.dir, cluster.dir.rename(tmp_path / "moved"), cluster.runtime / "home"
+    home.write_text(home.read_text().replace(str(first), str(cluster.dir)))  # as `up` does
+    assert not watch(is_named_elsewhere, 1.5)
+
+
 def test_a_machines_folder_keeps_its_memory_when_it_is_moved_and_linked_back(start_rack):
     rack = start_rack()
     with rack.connect("h0") as worker:

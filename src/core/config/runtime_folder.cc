@@ -128,8 +128,7 @@ Path default_runtime_folder(const Path& dir) {
   return runtime;
 }
 
-void list_memory(const Config& config, unsigned index) try {
-  const Path runtime = default_runtime_folder(config.dir);
+void list_memory(const Config& config, unsigned index, const Path& runtime) try {
   const Path note = runtime / fmt::format("device-{}{}", index, kPlaceSuffix);
   const Path& memory = config.device(index).memory;
   if (memory.parent_path() == runtime && memory.extension() == ".memory") {

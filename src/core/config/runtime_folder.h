@@ -28,7 +28,8 @@ Path home_of(const Path& runtime, const Accounts& accounts);
 bool is_in_use(const Path& runtime);
 
 // Lets own_memories_on_machine find that device's memory wherever it is, if /dev/shm can be written.
-void list_memory(const Config& config, unsigned index);
+// `runtime` is the default runtime folder, which `config.dir` no longer names once it has been moved.
+void list_memory(const Config& config, unsigned index, const std::filesystem::path& runtime);
 
 struct ListedMemory {
   Path runtime;  // the default runtime folder that has the file, or names it
