@@ -145,3 +145,21 @@ def test_room_is_kept_for_a_run_only_while_its_worker_runs(configure, fate):
         wait_until(lambda: not gets_all_free_blocks())
         waiter.kill() if fate == "killed" else stack.enter_context(paused(waiter))
         wait_until(gets_all_free_blocks)
+
+
+def test_a_run_that_another_device_grants_costs_a_cache_nothing(configure):
+    cluster = configure(devices=2, size="512MiB").start()
+    cluster.tenure("device", "drain", 1)
+    cache = cluster.connect(0, cache=True)
+    requests = cache.release_requests()
+    held = sorted((cache.claim(wait=True, timeout=60) for _ in range(120)), key=lambda claim: claim.blocks[0])
+    for claim in held[::2]:
+        claim.release()
+    cluster.tenure("device", "undrain", 1)
+    while requests.get(timeout=4):  # the pool was short of room
+        pass
+    workers = [cluster.connect(head) for head in (0, 1, 1)]
+    for _ in range(8):
+        for worker in workers:
+            worker.claim(24, contiguous=True, timeout=60).release()
+        assert requests.get(timeout=0.5) is None

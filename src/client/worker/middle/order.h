@@ -67,6 +67,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   DeviceSet tried;
   DeviceSet under_way;
   DeviceSet over_part;              // they had the blocks in this round, but too little of the quota
+  DeviceSet lack_a_run;             // since it was last refused
   std::optional<Failure> refusal;   // the gravest of this round
   std::optional<Error> waited_out;  // the latest refusal of an order that waits for room
   bool outraced = false;            // in this round
