@@ -141,6 +141,22 @@ def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configu
     wait_until(lambda: cache.get("key") == VALUE)  # once this user has heard too
 
 
+@pytest.mark.parametrize("has_started", [True, False])
+def test_sets_evict_nothing_while_a_drains_new_device_has_yet_to_arrive(configure, open_cache, has_started):
+    cluster = start_members(configure, hosts=1, size="64MiB")
+    cache, values = open_cache(cluster), {key: value_of(key, BLOCK) for key in "abc"}
+    assert all(cache.set_many(values))
+    cluster.agents[0].stop()
+    cluster.tenure("device", "add", "--size", "64MiB", check=False)
+    if has_started:
+        cluster.device_daemon(1).start()
+        wait_until(lambda: cluster.status()["devices"][1]["state"] == "serving")
+    cluster.tenure("device", "drain", 0, "--wait", "1s", check=False)
+    wait_until(lambda: cluster.status()["devices"][0]["state"] == "draining")
+    cache.set_many((key, bytes(BLOCK)) for key in "de")
+    assert all(cache.get(key) == value for key, value in values.items())
+
+
 def test_a_stall_just_after_a_hosts_drain_evicts_nothing(configure, open_cache):
     cluster = start_members(configure, hosts=1)
     cache, hasty = open_cache(cluster), open_cache(cluster, timeout=2)
