@@ -269,3 +269,22 @@ def test_an_old_file_that_is_copied_over_a_newer_one_readmits_nobody(pair):
     wait_until(lambda: opens(pair, 1) is None)
     shutil.copy(old, pair.top / "d0/cluster.toml")
     assert not watch(lambda: opens(pair, 1), 120)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="no machine's last file says `false` any more", raises=pytest.fail.Exception)
+def test_true_readmits_a_host_after_the_one_machine_that_had_its_end_is_replaced(pair):
+    edit(pair, True, "m0")
+    wait_saved(pair, "m0", "members.json", True)
+    edit(pair, False, "d0")
+    wait_saved(pair, "m0", "policy.json", False)
+    pair.power_off("d0")
+    shutil.rmtree(pair.top / "d0")
+    pair.install("d0")
+    pair.start("d0")
+    pair.wait_live(0, 1)
+    wait_saved(pair, "d0", "members.json", True)
+    wait_until(lambda: opens(pair, 1) is None)
+    edit(pair, True, "d0", "m0")
+    if not watch(lambda: opens(pair, 1), 10):
+        pytest.fail("the host stays out")

@@ -12,6 +12,7 @@ import tomllib
 import pytest
 
 import tenure
+from faults import paused
 from fixtures import run_with_own_mounts
 from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from monitoring import address, get
@@ -353,3 +354,18 @@ def test_a_replaced_machines_records_do_not_get_the_new_name(configure, is_dead)
     cluster.devices[0].start()
     cluster.wait_attached()
     assert "host fresh" in cluster.tenure("log", "--block", block).stdout
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a copy's end is not compared with the removal", raises=pytest.fail.Exception)
+def test_a_time_is_not_whole_by_an_earlier_copy_of_a_removed_devices_log(start_rack):
+    rack = start_rack(hosts=2, devices=2)
+    rack.wait_live(0, 1)
+    with paused(rack.daemons["d1"]):
+        run("cp", "-a", "--sparse=always", rack.top / "d1/device-1", rack.admin / "device-1")
+    since = int(time.time()) + 1
+    wait_until(lambda: time.time() > since + 1)
+    rack.tenure("fence", 1)
+    rack.tenure("device", "remove", 1)
+    if rack.tenure("events", "--since", f"@{since}", check=False).returncode == 0:
+        pytest.fail("it passes for whole, without the second device's fence")
