@@ -141,6 +141,7 @@ def test_a_drain_waits_for_a_host_that_has_yet_to_hear_of_the_new_device(configu
     wait_until(lambda: cache.get("key") == VALUE)  # once this user has heard too
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("has_started", [True, False])
 def test_sets_evict_nothing_while_a_drains_new_device_has_yet_to_arrive(configure, open_cache, has_started):
     cluster = start_members(configure, hosts=1, size="64MiB")
