@@ -1,9 +1,11 @@
 """Programs and keepers of version 0.4.0 share a host's cache with those of this one."""
 
+import contextlib
 import os
 import signal
 import socket
 import struct
+import time
 
 import pytest
 
@@ -205,3 +207,27 @@ def test_a_program_of_0_5_finds_values_whose_hints_return_to_a_device_with_old_o
         cluster.tenure("device", "remove", 1)
         wait_until(lambda: hint_accesses(0, 0) > before)
     assert_found_by_0_5(cluster, values)
+
+
+@pytest.mark.xfail(reason="an old keeper clears only a key's first hint", raises=pytest.fail.Exception)
+def test_a_program_of_0_5_finds_what_later_ones_set_through_keepers_of_0_5(configure, open_cache):
+    cluster, keys = start_members(configure), [f"page-{number}" for number in range(200)]
+    source = f"""
+cache = Cache(sys.argv[1], int(sys.argv[2]), shared=True, timeout=60)
+print(cache.set("its keeper", b"is of 0.5.0"), flush=True)
+if sys.stdin.readline():
+    print(all(map(cache.exists, {keys})), flush=True)"""
+    with contextlib.ExitStack() as stack:
+        old = [stack.enter_context(program(source, cluster.dir, head, release="ab55d306")) for head in "012"]
+        assert all(user.stdout.readline() for user in old)
+        new = [open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True) for head in range(3)]
+        values = dict.fromkeys(keys, b"value")
+        for cache in new:
+            wait_until(lambda cache=cache: all(cache.set_many(values)))
+        for key in keys:
+            wait_until(lambda key=key: new[0].delete(key) is not None)
+            time.sleep(0.01)  # so that the keepers hear of them in every order
+        wait_until(lambda: all(new[2].set_many(values)))
+        print("ask", file=old[1].stdin, flush=True)
+        if old[1].stdout.readline() != "True\n":
+            pytest.fail("some missed")
