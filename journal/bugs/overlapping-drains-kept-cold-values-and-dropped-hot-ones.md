@@ -7,3 +7,4 @@
 - **Not chosen, and not built.** One block at a time would cost 2 s for each. Doing this in every drain would change what a lone drain evicts, and other hosts may take the room that it makes. For that reason it is done once, and not at a quota.
 - **Cost.** It may evict cold blocks for which other hosts would yet have made room. A device's drain that begins over 5 s after the last offer still evicts only among its own blocks.
 - **Test.** `test_inherited_values_make_room_for_hotter_ones_on_a_drained_device`.
+- **What the fix trades.** A model then ran it beside a worker that claims every free block. The heir freed 50 cold blocks, that worker took most, and hot ones went too. 136 to 192 of 960 values stayed, against 504 to 512 before, but 104 to 160 hot ones, against 24 to 40. The fix was kept, since it is better beside a cache or nobody.
