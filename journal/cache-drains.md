@@ -20,6 +20,8 @@ Waiting after the first would save four more, but the rest then move one at a ti
 
 ## A host
 
+[Giving blocks](giving-blocks.md) has since replaced this.
+
 Heirs pull, a batch of up to 64 MiB each, with ordinary gets. A value keeps its hash, so it cannot outlive a clear (`model/letters.pml`), and its age, so the last and coldest batches do not evict the first.
 
 ## Measured

@@ -1,5 +1,7 @@
 # Edits of members go into the policy
 
+0.6.0 [replaced this design](membership-by-command.md).
+
 **Problem.** Each device knew the shared cache's members from its own `cluster.toml` alone. A replacement that was set up from an old copy let a former member read, set and clear everything.
 The policy reaches every device before it serves, but it merges by counters, and an edit by hand has none. Users of 0.5.0 were told to edit the file, so that has to go on working, both ways.
 

@@ -20,6 +20,8 @@ The last was chosen. The log's format is unchanged, and adjacent renewals are on
 
 ## Keeping the page
 
+This was [undone later](device-capacity.md#a-renewal-gives-its-page-back), since a real pool then faults in a page for every block.
+
 A prototype left the page in the root with nothing valid. That has three faults. A store at another offset builds an index around an empty page, a whole-block
 store loses its first chunk to pages, and the device cannot take the page back without the block's lock.
 

@@ -7,5 +7,5 @@
 - **A first version** never took a ceiling from such an order. A full pool that is short of packets then recovered more slowly from a burst, which a placement test showed: 8,657 grants a second where it needs 8,960.
 - **A second** went by the other devices' last known free blocks. It failed that test too, and the drains evicted again in 2 of 3 runs.
 - **A tester of the fix**, a model, still saw evictions in 3 of 4 runs with five devices. An order whose dropped blocks had gone meanwhile searched the draining device, so no renewal was refused. Such an order now sets a ceiling only if the figures show a share or a race for the last blocks. 4 of 4 runs pass, and so does the burst.
-- **What is left, from reading.** Under a quota's share that rarer case still sets the ceiling.
+- **Under a quota** it still happened, with up to 520 victims, and for two more causes. [Only a demand that can be met evicts](../only-a-demand-that-can-be-met.md) has those, and replaces the rule above.
 - **Tests.** `Take.MayStillGrowAfterADrainingDeviceHasRefusedARenewal` and `Take.MayStillGrowAfterARenewalWhoseBlocksAreGoneHasSearchedADrainingDevice`.

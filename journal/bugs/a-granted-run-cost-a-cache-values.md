@@ -5,5 +5,5 @@
 - **Cause.** The search left its wish for a run as soon as one device had none, and the manager then had a place cleared there.
 - **Fix.** The wishes are left when the claim as a whole is refused, or begins to wait.
 - **Cost.** Room for a run is begun once every device has been tried, and no longer after the first.
-- **Not covered** (by reading). An add of a contiguous extent still leaves a wish on each device that it tries in vain. That was neither reproduced nor changed.
+- **Not covered** at first: [an add of a contiguous extent](a-granted-extent-cost-a-cache-values.md).
 - **Test.** `test_a_run_that_another_device_grants_costs_a_cache_nothing`.

@@ -1,4 +1,6 @@
-# Putting the earlier `cluster.toml` back readmitted nobody (open on separate machines)
+# Putting the earlier `cluster.toml` back readmitted nobody
+
+It ended when [membership became a command](../membership-by-command.md). The rest describes 0.5.1.
 
 - **Found by** a model that tested [edits of members](../edits-of-members.md). It was a regression of those.
 - **How it showed.** Under `tenure up`, `sed -i.bak` ended the memberships, and `mv` put the backup in place again. The file said `true`, but shared opens stayed `Unavailable`.

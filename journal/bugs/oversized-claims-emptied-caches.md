@@ -17,7 +17,7 @@ With 500 and 400 blocks in the same scene, the caches lost just as much. A recor
 - **Result.** The caches keep all 800 values with two sizes, once or repeated, with `evict`, with `claim_many([400, 400])`, and with a probe that halves from 512 until it is granted 64. So they do with claims that fit only a draining or dead device, which a tester of the first fix had found.
 - **Cost.** A flag in the record, which managers of 0.5.0 ignore. Workers of 0.5.0 do not set it. A worker whose large claims have had no grant for a second wants only one of them, unless one that could be granted stands.
 
-## Still open: hopeless claims between small ones
+## Hopeless claims between small ones
 
 A worker that also claims 16 blocks or fewer, or releases, still wants what its hopeless claims add up to. With claims of 500, 400 and 1, the caches were left with 0 of 50 and 510 of 750 values. The first attempt covered this, and starved the small claims.
-A fix needs a second want in the record, whose 32 bytes are used up. `test_nobody_is_asked_for_room_for_claims_above_the_share_between_small_ones` is expected to fail.
+A fix seemed to need a second want in the record, whose 32 bytes are used up. It did not: [Only a demand that can be met evicts](../only-a-demand-that-can-be-met.md) replaces the flag.

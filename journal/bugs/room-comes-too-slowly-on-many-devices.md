@@ -42,3 +42,8 @@ That much must stay: no division of 18,318 blocks gives two hosts nine tenths of
 **Cost.** One more search for a level in each division, while there is waste. **Tests:** `WaterLevelTest.TwoHostsShareTheLossToCrumbs`, and seeds 372 and 618 in `simulation_many_full_devices`.
 
 Seed 100 once failed at `4af3174f`, where a cache's sibling had 2,624 blocks and was due 3,024. It has passed since, and was not traced.
+
+## A newcomer that evicts
+
+Seed 53 with faults, and seed 4 without, left a newcomer with 2,484 and 891 blocks where 2,963 and 1,198 were due. It evicted whenever it found no room, so no claim of its stood, and borrowers had to leave it only one claim on each device.
+The host that paid borrowed its payments again before the newcomer's next figures showed them. Borrowers now leave its want, as for a claim that stands. In seed 53 it has its share after 1.75 s.

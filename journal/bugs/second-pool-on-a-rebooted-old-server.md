@@ -16,3 +16,5 @@ In the other, the device is also moved meanwhile, and the manager's replacement 
 The first pool must come back by itself, since its data can be recomputed. So the second does too. Three managers avoid it, unless all of them lose their disks.
 
 The expected failure is `test_an_empty_manager_founds_no_second_pool_on_a_server_that_was_off_when_it_was_forced_out`.
+
+**Closed in 0.6.0:** [a replacement has its own block numbers](../a-replacement-is-a-new-device.md), so the second pool shares none with the first. The file is gone.

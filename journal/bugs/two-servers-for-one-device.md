@@ -26,3 +26,4 @@
 - **Not chosen for those.** An agent that just leaves the old server would let it serve the other hosts. Agents that tell managers of former addresses would let a host choose what managers dial. Devices that ask each other would need routes that no pool has had to provide.
 - **Their cost.** One small request from each agent to each device every 5 s, and at most four a second at a device. The old server serves on for up to that interval. One of 0.5.0 does not understand the news.
 - **What is left** is just what the proof covers: an old server that nobody reaches who has heard of the move or removal (`nobody_who_reaches_it`, `StaysOutOfReach`). Two servers at one address are the same two runs, with the managers taking the second for the first after a reboot.
+- **Closed in 0.6.0,** for a server at another address: [it is a new device](../a-replacement-is-a-new-device.md), and the couriers are gone.
