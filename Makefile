@@ -7,6 +7,7 @@ PYTHON ?= /usr/bin/python3
 PYTEST_ARGS ?=
 FUZZ_SECONDS ?= 20
 TIMES ?= 20
+BASE ?= $(shell git merge-base HEAD @{upstream} 2>/dev/null || git merge-base HEAD main)
 
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 export CCACHE_BASEDIR := $(CURDIR)
@@ -29,8 +30,12 @@ export UBSAN_OPTIONS := print_stacktrace=1
 run_tests = $(PYTHON) scripts/run_tests.py --cores $(JOBS) --pytest='$(subst ','\'',$(PYTEST_ARGS))' $(FLAVORS)
 newest_python = "$(CURDIR)/.tools/python/bin/python"
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
+changed = $(wildcard $(shell git diff --name-only $(BASE) -- ':!journal' && git ls-files --others --exclude-standard ':!journal'))
+changed_tests = $(shell printf '%s\n' $(changed) | grep -E '_test\.cc$$|^tests/library/|/test_[^/]*\.py$$')
+# A header is checked with its own source file.
+changed_sources = $(sort $(wildcard $(filter %.cc,$(changed:.h=.cc))))
 
-.PHONY: all everything configure test test-unit test-cluster test-stalled test-long soak demo fuzz lint lint-quick tidy \
+.PHONY: all everything configure check test test-unit test-cluster test-stalled test-long soak demo fuzz lint lint-quick tidy \
 	each-flavor previous newest-python format package wheel clean help
 
 all: configure ## Build the programs into build/bin, and the Python package into build/python
@@ -41,9 +46,16 @@ everything: configure ## Build the tests as well
 
 configure:
 	@scripts/setup $(if $(filter fuzz,$(FLAVOR)),lint) $(if $(filter asan tsan,$(FLAVOR)),sanitizers) \
-		$(if $(filter-out all demo soak package,$(MAKECMDGOALS)),test)
+		$(if $(filter-out all demo soak package wheel,$(MAKECMDGOALS)),test)
 	cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
 		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -U '_Python3_*' -DPython3_EXECUTABLE=$(PYTHON) $(cmake_$(FLAVOR))
+
+check: ## The quicker check of what has changed since BASE. .ci/run remains the gate
+	$(MAKE) --no-print-directory each-flavor previous FLAVORS="release $(if $(changed_tests),tsan asan)"
+	$(MAKE) --no-print-directory lint-quick $(if $(changed_sources),tidy FILES="$(changed_sources)")
+	$(run_tests) --changed $(changed_tests)
+	@echo "Left out, for .ci/run: clang-tidy on unchanged files, unchanged tests under the sanitizers, the narrow" \
+		"build, the fuzzers, the newest Python and the demo. Long tests are in make test-long."
 
 test: each-flavor previous ## Run the tests. FLAVORS="asan tsan narrow" runs them on such builds
 	$(run_tests)
@@ -60,7 +72,7 @@ test-stalled: each-flavor previous ## Repeat the tests in FILES, TIMES times, wi
 each-flavor:
 	for flavor in $(FLAVORS); do $(MAKE) --no-print-directory everything FLAVOR=$$flavor || exit; done
 
-previous: ## Build the last two releases for the upgrade tests, if git has them
+previous: ## Build 0.5.1 for the upgrade tests and 0.4.0 for what it stored, if git has them
 	scripts/build-previous && scripts/build-previous c1818ccc || [ $$? = 3 ]
 
 test-long: everything ## The long forms of the model, the simulation and the fault tests

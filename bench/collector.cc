@@ -74,6 +74,9 @@ Results Collector::finish() {
       host.good_bytes_by_host.resize(workload.hosts);
       host.good_bytes_by_host[raw(workload.head_of(workers_[first]))] = host.tally.counts[Total::kGoodBytes];
       host.worst_host_missed_share = missed_share(host.tally.counts);
+      host.hosts = {{workload.head_of(workers_[first]), host.tally.counts[Total::kOps],
+                     claims.quantile_us(0.5), claims.quantile_us(0.99), host.tally.written.quantile_us(0.5),
+                     host.tally.written.quantile_us(0.99)}};
       results_.phases[phase] += host;
       whole_run += claims;
     }

@@ -23,6 +23,14 @@ Histogram& Histogram::operator+=(const Histogram& other) {
 
 uint64_t Histogram::count() const { return std::accumulate(counts.begin(), counts.end(), uint64_t{0}); }
 
+double Histogram::share_within(Duration latency) const {
+  double within = 0;
+  for (size_t bucket = 0; bucket < kBuckets; ++bucket) {
+    if (start_ns(bucket + 1) <= static_cast<double>(latency.count())) within += counts[bucket];
+  }
+  return count() == 0 ? 1 : within / static_cast<double>(count());
+}
+
 double Histogram::quantile_us(double share) const {
   double rank = std::max(1.0, std::ceil(share * static_cast<double>(count())));
   for (size_t bucket = 0; bucket < kBuckets; rank -= counts[bucket++]) {

@@ -26,6 +26,8 @@ struct Histogram {
   uint64_t count() const;
   // In microseconds, interpolated within its bucket; 0 if there is nothing.
   double quantile_us(double share) const;
+  // Of the buckets that end by then; 1 if there is nothing.
+  double share_within(Duration latency) const;
 
   std::array<uint32_t, kBuckets> counts{};
   int64_t max_ns = 0;

@@ -40,7 +40,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PhaseTally, counts, claim_from_s
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KindTally, counts, claim, written)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PhaseResult, tally, kinds, worst_host_p99_us, held_at_end,
                                                 cpu_nanoseconds, held_by_host, reserved_block_seconds,
-                                                good_bytes_by_host, worst_host_missed_share)
+                                                good_bytes_by_host, worst_host_missed_share, hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, phases, seconds, held, worst_host_p99_us, checks,
                                                 reserve, most_reserved, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Life::Name, worker, incarnation, head, slot, device)
@@ -120,6 +120,7 @@ void add_figures(Results& sum, Results part, bool apart) {
       phase.tally = {counts};
       std::ranges::fill(phase.kinds, KindTally());
       phase.worst_host_p99_us = phase.worst_host_missed_share = 0;
+      phase.hosts.clear();
     }
     sum.phases[index] += phase;
   }

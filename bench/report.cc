@@ -10,6 +10,7 @@ namespace tenure::bench {
 namespace {
 
 constexpr int kReportVersion = 1;
+constexpr Duration kInTime = 100ms;
 
 double rounded(double value) { return std::round(value * 1e3) / 1e3; }
 
@@ -81,7 +82,9 @@ Json figures(const Workload& workload, const Results& results, const PhaseResult
   const auto per_op = [&](Total total) {
     return ratio(counts[total], counts[Total::kOps] + counts[Total::kApart]);
   };
+  const double in_time = std::min(claims.share_within(kInTime), phase.tally.written.share_within(kInTime));
   return {{"ops_per_s", per_second(Total::kOps)},
+          {"in_time_per_s", rounded(in_time * static_cast<double>(claims.count()) / length)},
           {"blocks_per_s", per_second(Total::kBlocks)},
           {"claim_us", percentiles(claims)},
           {"claim_from_send_us", percentiles(phase.tally.claim_from_send)},
@@ -181,6 +184,7 @@ Json make_report(const Workload& workload, const Results& results) {
     const Phase& phase = workload.phases[index];
     phases[phase.name] = figures(workload, results, results.phases[index], phase.seconds,
                                  demand.first_second_of(index), demand.first_second_of(index + 1));
+    phases[phase.name]["hosts"] = nlohmann::json(results.phases[index].hosts);
     total += results.phases[index];
   }
   total.held_at_end = results.phases.back().held_at_end;

@@ -20,6 +20,7 @@ PhaseResult& PhaseResult::operator+=(const PhaseResult& other) {
   reserved_block_seconds += other.reserved_block_seconds;
   add_each(good_bytes_by_host, other.good_bytes_by_host);
   worst_host_missed_share = std::max(worst_host_missed_share, other.worst_host_missed_share);
+  hosts.insert(hosts.end(), other.hosts.begin(), other.hosts.end());
   return *this;
 }
 

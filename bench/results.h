@@ -1,6 +1,8 @@
 // What a run found, in a form that can be added to other machines' findings.
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "bench/ledger.h"
 #include "bench/processes.h"
 #include "core/protocol/records.h"
@@ -9,6 +11,17 @@ namespace tenure::bench {
 
 // Adds each to the one at its index.
 void add_each(std::vector<BlockCount>& sums, std::span<const BlockCount> blocks);
+
+// One host's part of a phase. Times are in microseconds.
+struct HostFigures {
+  Head head{};
+  uint64_t ops = 0;
+  double claim_p50 = 0;
+  double claim_p99 = 0;
+  double written_p50 = 0;
+  double written_p99 = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFigures, head, ops, claim_p50, claim_p99, written_p50, written_p99)
 
 struct PhaseResult {
   PhaseTally tally;
@@ -20,6 +33,7 @@ struct PhaseResult {
   double reserved_block_seconds = 0;
   std::vector<uint64_t> good_bytes_by_host;
   double worst_host_missed_share = 0;
+  std::vector<HostFigures> hosts;  // a sum of phases has each host once for each
 
   PhaseResult& operator+=(const PhaseResult& other);
 };

@@ -51,7 +51,7 @@ class TenureClient : public TargetClient {
   void reserve(size_t claims) override { claims_.resize(claims); }
 
   void claim(ClaimId id, ClaimRequest request) override {
-    if (!reserve_ || request.contiguous) return worker_.claim_async(request, on_claim(id));
+    if (!reserve_ || request.contiguous || request.wait) return worker_.claim_async(request, on_claim(id));
     if (!kept(id, reserve_->try_take(request.blocks))) reserve_->take_async(request.blocks, on_claim(id));
   }
 

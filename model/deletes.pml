@@ -1,8 +1,7 @@
 /* A shared delete of one value, against whatever befalls its holder. Run it with check.py.
  *
  * A pause is any process not being scheduled. The value lies on device 0 of two, even if it is empty.
- * It is assumed that the heir is on the rolls, and that a delete's asks arrive while a bequest lingers.
- * No drain moves the value. Every hit, though it loads nothing for its caller, needs an answer from that device.
+ * No drain moves the value: leave.pml has hosts that leave. Every hit, though it loads nothing for its caller, needs an answer from that device.
  * What must hold: once the delete has said True or False, nobody can hit the value.
  */
 #ifndef FAULTS
@@ -23,18 +22,14 @@ mtype = {
   enrols_then_accepts, /* the next keeper listens before it accepts them */
   refused_drops,       /* it drops the shared values if no device lets it listen */
   former_member_stays, /* a host stays on the roll though it is no longer a member */
-  device_guards_hit,   /* a hit needs the value's block, and not only the index */
-  leaver_doubts,       /* a keeper promises nothing while it bequeaths */
-  bequest_lingers,     /* ... and for a while afterwards */
-  heir_doubts          /* nor does an heir, until it has stored its batch */
+  device_guards_hit    /* a hit needs the value's block, and not only the index */
 };
 
 bit was_set, has, owned, offered, serves = 1, member = 1;
 byte keeper = 1;       /* which of the holder's keepers lives */
 byte enrolled[2];      /* which one each device has noted */
 bit ended[2];          /* the eras whose end it has yet to hear of */
-bit bequeaths, inherits, in_hand, heir_has;
-bit looking, asking, deleted;
+bit looking, deleted;
 byte faults = FAULTS;
 
 bit P_deleted_value_hit;
@@ -58,7 +53,7 @@ end: do
   :: d_step { faults -> end_era(1) }
   :: d_step { faults && member -> faults--; member = 0; printf("FAULT the holder is no member\n") }
   :: d_step { !member -> member = 1; printf("the holder is a member again\n") }
-  :: d_step { deleted && (HITS || heir_has) -> check(1, P_deleted_value_hit) }
+  :: d_step { deleted && HITS -> check(1, P_deleted_value_hit) }
   od
 }
 
@@ -79,18 +74,8 @@ end: do
   od
 }
 
-active proctype Bequest() {
-end: d_step { has && LISTENS -> bequeaths = 1; printf("the holder is drained\n") };
-  inherits = 1;
-  d_step { in_hand = HITS && LISTENS; printf("the heir gets %d\n", in_hand) };
-  d_step { heir_has = in_hand; printf("the heir stores it\n") };
-  inherits = 0;
-  d_step { has = has && !in_hand; printf("the holder has the receipt\n") };
-  d_step { !asking || !ON(bequest_lingers) -> bequeaths = 0 }
-}
-
 active proctype Delete() {
-  bit on_roll, doubts, asks_heir = 1;
+  bit on_roll, doubts;
 end: was_set;
   if :: d_step { looking = 1; on_roll = (ON(life_before_offers) -> enrolled[0] == keeper : enrolled[0] && offered) };
         d_step { on_roll = on_roll || (ON(life_before_offers) -> enrolled[0] && offered && ON(offers_keep_place) : enrolled[0] == keeper);
@@ -98,13 +83,12 @@ end: was_set;
      :: doubts = ON(roll_needs_all)
   fi;
   if :: on_roll = on_roll || enrolled[1] == keeper :: doubts = doubts || ON(roll_needs_all) fi;
-  atomic { on_roll = on_roll && (member || ON(former_member_stays)); asking = 1;
+  atomic { on_roll = on_roll && (member || ON(former_member_stays));
            printf("the holder is on a roll: %d\n", on_roll) };
   do
-  :: d_step { on_roll && LISTENS -> on_roll = 0; has = 0; doubts = doubts || (bequeaths && ON(leaver_doubts)); printf("the holder erases\n") }
+  :: d_step { on_roll && LISTENS -> on_roll = 0; has = 0; printf("the holder erases\n") }
   :: d_step { on_roll -> on_roll = 0; doubts = doubts || ON(silence_is_doubt); printf("the holder does not answer\n") }
-  :: d_step { asks_heir -> asks_heir = 0; heir_has = 0; doubts = doubts || (inherits && ON(heir_doubts)); printf("the heir erases\n") }
   :: else -> break
   od;
-  atomic { asking = 0; deleted = !doubts; printf("the delete is sure: %d\n", deleted) }
+  atomic { deleted = !doubts; printf("the delete is sure: %d\n", deleted) }
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the tests of one or more builds. `make test` calls it.
+"""Runs the tests of one or more builds. `make test` and `make check` call it.
 
 Tests on real processes have deadlines. So each batch has cores of its own, and those with the shortest
 deadlines come last, when the machine is quiet.
@@ -8,8 +8,8 @@ deadlines come last, when the machine is quiet.
 import argparse
 import collections
 import contextlib
+import json
 import os
-import random
 import re
 import shlex
 import shutil
@@ -27,9 +27,12 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 LOGS = ROOT / "build" / "test-logs"
 FAILURES = ROOT / "build" / "failed-tests"  # whose logs outlast later runs
+TIMES = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "tenure-test-times.json"
+UNTIMED = 10.0  # seconds, as a guess for a test that has not run here
 BATCH = 12  # tests for each start of pytest
 BATCH_CORES, QUIET_CORES = 2, 8
-ROUTINE = re.compile(r"^\[\d+/\d+\]|^ +Start +\d+:| Passed +[\d.]+ sec$")
+TIMING = re.compile(r"(?m)^([\d.]+)s (?:setup|call|teardown) +(tests/.*)$")
+ROUTINE = re.compile(r"^\[\d+/\d+\]|^ +Start +\d+:| Passed +[\d.]+ sec$|^[\d.]+s (setup|call|teardown) ")
 CAUSE = re.compile(
     r"^(FAILED|ERROR|E  |seed \d+:)|\((Failed|Timeout|SEGFAULT|Subprocess aborted)\)$|: Failure$|BROKEN"
 )
@@ -56,6 +59,17 @@ class Result:
 class Job:
     cores: int
     run: Callable[[list[int]], Result]
+    seconds: float = 0
+
+
+@dataclass
+class Suite:
+    """What to run on one build."""
+
+    flavor: str
+    files: list[str] | None  # for pytest; an empty list is all
+    units: str | None  # a pattern for ctest
+    stalled: int = 0  # so many times, with threads held up at random
 
 
 def run(name: str, cores: list[int], command: list[str]) -> Result:
@@ -78,16 +92,16 @@ def run(name: str, cores: list[int], command: list[str]) -> Result:
     return Result(name, status == 0, lines)
 
 
-def run_ctest(flavor: str, cores: list[int]) -> Result:
+def run_ctest(flavor: str, pattern: str, cores: list[int]) -> Result:
     build = "build" if flavor == "release" else f"build-{flavor}"
     options = ["-j", str(len(cores)), "--output-on-failure", "--no-tests=error", "--label-exclude", "long"]
-    return run(f"{flavor}-unit", cores, ["ctest", "--test-dir", build, *options])
+    return run(f"{flavor}-unit", cores, ["ctest", "--test-dir", build, "-R", pattern, *options])
 
 
 def run_pytest(name: str, flavor: str, arguments: list[str], cores: list[int]) -> Result:
     # By default pytest keeps only its last three runs' folders, and a failure's evidence would go.
     folder = tempfile.mkdtemp(prefix="pytest-")
-    options = [f"--basetemp={folder}", "--durations=3"]
+    options = [f"--basetemp={folder}", "--durations=0", "--durations-min=0"]
     result = run(name, cores, ["scripts/pytest", flavor, *options, *arguments])
     if result.passed:
         shutil.rmtree(folder, ignore_errors=True)
@@ -103,32 +117,70 @@ def collect(flavor: str, marks: str, arguments: list[str]) -> list[str]:
     return re.findall(r"(?m)^tests/\S+\.py::.*", done.stdout)
 
 
-def deal(options: argparse.Namespace, kind: str, marks: str, cores: int, size: int) -> list[Job]:
-    """Long tests are neighbours, and should not be in one batch."""
+def read_times() -> dict[str, float]:
+    return dict(json.loads(TIMES.read_text())) if TIMES.exists() else {}
+
+
+def record_times(results: list[Result]) -> None:
+    times: dict[str, float] = collections.defaultdict(float)
+    for result in results:
+        if result.passed and "stalled" not in result.name:
+            for seconds, test in TIMING.findall((LOGS / f"{result.name}.log").read_text(errors="replace")):
+                times[f"{result.name.split('-')[0]} {test}"] += float(seconds)
+    TIMES.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile("w", dir=TIMES.parent, delete=False) as draft:
+        json.dump(read_times() | times, draft)
+    Path(draft.name).replace(TIMES)
+
+
+def deal(suite: Suite, arguments: list[str], kind: str, marks: str, cores: int, size: int) -> list[Job]:
+    """Like cards, from the longest on, so that no batch gets many long tests."""
+    if suite.files is None:
+        return []
+    times = read_times()
+    tests = collect(suite.flavor, marks, arguments + suite.files)
+    seconds = {test: times.get(f"{suite.flavor} {test}", UNTIMED) for test in tests}
+    tests.sort(key=seconds.__getitem__, reverse=True)
+    count = -(-len(tests) // size)
     jobs = []
-    for flavor in options.flavors:
-        tests = collect(flavor, marks, options.pytest + options.files)
-        count = -(-len(tests) // size)
-        for number in range(count * (options.stalled or 1)):
-            name = f"{flavor}-{kind}{number}"
-            stalls = [f"--stalls={name}"] if options.stalled else []
-            arguments = [*options.pytest, *stalls, *tests[number % count :: count]]
-            jobs.append(Job(cores, partial(run_pytest, name, flavor, arguments)))
-    random.Random(0).shuffle(jobs)
+    for number in range(count * (suite.stalled or 1)):
+        name = f"{suite.flavor}-{'stalled-' if suite.stalled else ''}{kind}{number}"
+        stalls = [f"--stalls={name}"] if suite.stalled else []
+        batch = tests[number % count :: count]
+        batch_run = partial(run_pytest, name, suite.flavor, [*arguments, *stalls, *batch])
+        jobs.append(Job(cores, batch_run, sum(map(seconds.__getitem__, batch))))
     return jobs
 
 
-def plan(options: argparse.Namespace, cores: int) -> tuple[list[Job], list[Job]]:
-    """The main phase, longest first, and the quiet one."""
-    jobs = []
-    share = max(BATCH_CORES, cores // len(options.flavors))
-    if options.only != "cluster":
-        jobs += [Job(share, partial(run_ctest, flavor)) for flavor in options.flavors]
-    if options.only == "unit":
-        return jobs, []
-    jobs += deal(options, "heavy-", "heavy", share, sys.maxsize)
-    jobs += deal(options, "", "not heavy and not quiet", BATCH_CORES, BATCH)
-    return jobs, deal(options, "quiet-", "quiet", QUIET_CORES, 1)
+def plan(suites: list[Suite], arguments: list[str], cores: int) -> tuple[list[Job], list[Job]]:
+    """The main phase and the quiet one. The longest start first, so that neither ends with idle cores."""
+
+    def jobs_of(kind: str, marks: str, cores: int, size: int) -> list[Job]:
+        with ThreadPoolExecutor() as threads:
+            dealt = threads.map(lambda suite: deal(suite, arguments, kind, marks, cores, size), suites)
+        return sorted((job for jobs in dealt for job in jobs), key=lambda job: -job.seconds)
+
+    share = max(BATCH_CORES, cores // max(1, sum(suite.units == "." for suite in suites)))
+    jobs = [
+        Job(share if suite.units == "." else BATCH_CORES, partial(run_ctest, suite.flavor, suite.units))
+        for suite in suites
+        if suite.units
+    ]
+    jobs += jobs_of("heavy-", "heavy", QUIET_CORES, sys.maxsize)
+    jobs += jobs_of("", "not heavy and not quiet", BATCH_CORES, BATCH)
+    return jobs, jobs_of("quiet-", "quiet", QUIET_CORES, 1)
+
+
+def suites_for_changes(changed: list[str]) -> list[Suite]:
+    """Beside all of the release build's tests."""
+    files = [path for path in changed if re.fullmatch(r"tests/.*/test_\w+\.py", path)]
+    if any(re.fullmatch(r"tests/library/.*\.cc", path) for path in changed):
+        files.append("tests/library/test_library.py")
+    sources = [ROOT / path for path in changed if re.fullmatch(r"(src|bench)/.*_test\.cc", path)]
+    names = {name for path in sources for name in re.findall(r"(?:TEST|PROP)\w*\((\w+),", path.read_text())}
+    units = f"(^|/)({'|'.join(sorted(names))})[.]" if names else None
+    sanitized = [Suite(flavor, files or None, units) for flavor in ("tsan", "asan")]
+    return [*sanitized, Suite("release", files or None, None, stalled=1)]
 
 
 def run_all(queue: ThreadPoolExecutor, jobs: list[Job], cores: list[int]) -> list[Result]:
@@ -170,7 +222,13 @@ def main() -> None:
     parser.add_argument("--pytest", type=shlex.split, default=[], help="more options for pytest")
     parser.add_argument("--files", nargs="+", default=[], help="only pytest's tests in these")
     parser.add_argument("--stalled", type=int, help="run those so many times, with threads held up at random")
+    parser.add_argument("--changed", nargs="*", help="repeat the tests among these, sanitized and stalled")
     options = parser.parse_args()
+
+    files = None if options.only == "unit" else options.files
+    units = None if options.only == "cluster" else "."
+    suites = [Suite(flavor, files, units, options.stalled or 0) for flavor in options.flavors]
+    suites += suites_for_changes(options.changed or [])
 
     cores = sorted(os.sched_getaffinity(0))[: options.cores]
     os.sched_setaffinity(0, cores)
@@ -179,12 +237,14 @@ def main() -> None:
 
     queue = ThreadPoolExecutor(len(cores))
     try:
-        results = [result for jobs in plan(options, len(cores)) for result in run_all(queue, jobs, cores)]
+        phases = plan(suites, options.pytest, len(cores))
+        results = [result for jobs in phases for result in run_all(queue, jobs, cores)]
     finally:
         queue.shutdown(wait=False, cancel_futures=True)
         for session in list(sessions):  # which Ctrl-C did not reach
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(session, signal.SIGINT)
+    record_times(results)
     sys.exit(not report(results))
 
 

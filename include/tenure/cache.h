@@ -51,6 +51,16 @@ struct CacheStats {
   uint64_t keeper_pid = 0;
 };
 
+// What one namespace has on this host. The counts are of all the host's processes, and outlast them.
+struct NamespaceStats {
+  uint64_t values = 0;
+  uint64_t bytes = 0;
+  std::chrono::nanoseconds coldest{};  // since the last use of the value that has been idle longest
+  uint64_t hits = 0;
+  uint64_t misses = 0;
+  uint64_t evictions = 0;
+};
+
 // A value to store: its parts, end to end.
 struct CacheSet {
   std::string_view key;
@@ -94,6 +104,14 @@ class Cache {
   void set_many(std::span<CacheSet> items, CacheGroup group);
   void get_many(std::span<CacheGet> items);
 
+  // The same for a prompt's pages, from first to last. No page is of use without all those before it, so
+  // these have the prompt evicted from its end, and keep it on one device. `before` are the keys of its
+  // earlier pages, if the call begins midway. Each returns how many leading pages it stored or loaded. A
+  // page is loaded only if it fills its parts, and those after a miss may be loaded too.
+  size_t set_prefix(std::span<CacheSet> pages, std::span<const std::string_view> before = {},
+                    std::optional<CacheGroup> group = {});
+  size_t get_prefix_into(std::span<CacheGet> pages, std::span<const std::string_view> before = {});
+
   // The value's size, if it is there. It does not count as a use. Only a shared cache asks anybody.
   std::optional<uint64_t> size_of(std::string_view key);
   // Whether it is there. This counts as a use.
@@ -101,7 +119,7 @@ class Cache {
   // The same for several keys, for which a shared cache asks each holder once.
   std::vector<std::optional<uint64_t>> size_of_many(std::span<const std::string_view> keys);
   std::vector<bool> touch_many(std::span<const std::string_view> keys);
-  // For routers: the head that probably holds each value. It asks no holder, and does not count as a use.
+  // For routers: the head that holds each value. It does not count as a use.
   std::vector<std::optional<unsigned>> where_many(std::span<const std::string_view> keys);
   // Only gets are counted. This adds those that were not made, because a lookup found nothing.
   void count_misses(uint64_t count);
@@ -110,10 +128,13 @@ class Cache {
   std::optional<bool> erase(std::string_view key);
   std::vector<std::optional<bool>> erase_many(std::span<const std::string_view> keys);
   // Erases the whole namespace. False if there is no such index, or for a shared one unless every device
-  // answers.
+  // and every member's keeper answers within the timeout.
   bool clear();
-  // Nothing if the keeper is out of reach.
-  std::optional<CacheStats> stats();
+  struct Stats : CacheStats {
+    NamespaceStats name_space;
+  };
+  // Nothing if the keeper is out of reach. It looks once at each of the host's values.
+  std::optional<Stats> stats();
 
   // As on Worker.
   static SharedBuffer buffer(size_t size) { return SharedBuffer::make(size); }

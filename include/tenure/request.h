@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "tenure/extent.h"
+
 namespace tenure {
 
 inline constexpr uint64_t kMostClaimsAtOnce = 65'536;  // in one claim_many
@@ -23,6 +25,7 @@ struct ReleaseRequest {
   bool to_defragment = false;    // only the place is wanted: the worker may claim as many again
   bool shortage = false;         // the worker holds more than its share, and is asked again while it does
   bool drain = false;  // all that it holds on a device is wanted or, with `shortage`, all that its host holds
+  BlockRange within;   // unless it is empty, any blocks in it will do in place of `blocks`: give the coldest
 };
 
 }  // namespace tenure

@@ -142,6 +142,9 @@ typedef struct tenure_release_request {
   bool to_defragment; /* only the place is wanted: the worker may claim as many again */
   bool shortage;      /* the worker holds more than its share, and is asked again while it does */
   bool drain;         /* a whole device is wanted or, with `shortage`, the host is being drained */
+  /* Unless the count is 0, any blocks in this range will do in place of `blocks`: give the coldest. */
+  uint64_t within_first;
+  uint64_t within_count;
 } tenure_release_request;
 
 typedef void (*tenure_release_listener)(const tenure_release_request* request, void* context);

@@ -1,6 +1,6 @@
-"""pip's build backend: has CMake build the package, and zips it as a wheel.
+"""pip's build backend: has CMake build the package and the `tenure` command, and zips them as a wheel.
 
-Run as `tenure_wheel.py BUILD FOLDER`, it zips a finished build with its `tenure` command, for `make wheel`.
+Run as `tenure_wheel.py BUILD FOLDER`, it zips a finished build, for `make wheel`.
 """
 
 import base64
@@ -43,11 +43,19 @@ COMMAND = f"{STEM}.data/scripts/tenure"
 EDITABLE_BUILD = Path("build-editable").absolute()
 
 
+def prepare_metadata_for_build_wheel(metadata_directory: str, config_settings: object = None) -> str:
+    """Without this, pip would compile everything while it says that it prepares metadata."""
+    info = Path(metadata_directory, f"{STEM}.dist-info")
+    info.mkdir()
+    (info / "METADATA").write_text(METADATA)
+    return info.name
+
+
 def build_wheel(
     wheel_directory: str, config_settings: object = None, metadata_directory: object = None
 ) -> str:
     with tempfile.TemporaryDirectory() as build:
-        return _write_wheel(wheel_directory, _files_of(_build_package(Path(build))))
+        return _write_wheel(wheel_directory, _files_of(_build(Path(build))))
 
 
 def build_editable(
@@ -55,7 +63,7 @@ def build_editable(
 ) -> str:
     """Python reads the package from its sources. After a change to the C++, install again."""
     source = Path("python/tenure").absolute()
-    for module in _build_package(EDITABLE_BUILD).glob("*.so"):
+    for module in _build(EDITABLE_BUILD).glob("python/tenure/*.so"):
         (source / module.name).unlink(missing_ok=True)  # a running program may have the old one mapped
         shutil.copy(module, source)
     # A folder that holds the package alone, since python/ holds others that should not become importable.
@@ -63,13 +71,18 @@ def build_editable(
     link.parent.mkdir(exist_ok=True)
     link.unlink(missing_ok=True)
     link.symlink_to(source)
-    return _write_wheel(wheel_directory, {"tenure.pth": os.fsencode(link.parent) + b"\n"})
+    files = {"tenure.pth": os.fsencode(link.parent) + b"\n"}
+    return _write_wheel(wheel_directory, files | _command_of(EDITABLE_BUILD))
 
 
-def _files_of(package: Path) -> dict[str, bytes]:
+def _command_of(build: Path) -> dict[str, bytes]:
+    return {COMMAND: (build / "bin/tenure").read_bytes()}
+
+
+def _files_of(build: Path) -> dict[str, bytes]:
     kinds = (".py", ".pyi", "py.typed", sysconfig.get_config_var("EXT_SUFFIX"))
-    paths = [path for path in sorted(package.rglob("*")) if path.name.endswith(kinds)]
-    return {str(path.relative_to(package.parent)): path.read_bytes() for path in paths}
+    paths = [path for path in sorted(build.glob("python/tenure/**/*")) if path.name.endswith(kinds)]
+    return {str(path.relative_to(build / "python")): path.read_bytes() for path in paths} | _command_of(build)
 
 
 def _write_wheel(wheel_directory: str, files: dict[str, bytes]) -> str:
@@ -105,12 +118,14 @@ def _unless_built(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return None if member.name.endswith(("__pycache__", ".so")) else member
 
 
-def _build_package(build: Path) -> Path:
+def _build(build: Path) -> Path:
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
-    options = ["-DTENURE_PYTHON_ONLY=ON", f"-DPython3_EXECUTABLE={sys.executable}"]
+    options = ["-DTENURE_WHEEL=ON", f"-DPython3_EXECUTABLE={sys.executable}"]
     subprocess.run(["cmake", "-S", ".", "-B", build, *options], check=True)
-    subprocess.run(["cmake", "--build", build, "--target", "tenure_python", "-j", jobs], check=True)
-    return build / "python" / "tenure"
+    subprocess.run(
+        ["cmake", "--build", build, "--target", "tenure_python", "tenure_cli", "-j", jobs], check=True
+    )
+    return build
 
 
 def _digest(data: bytes) -> str:
@@ -118,7 +133,4 @@ def _digest(data: bytes) -> str:
 
 
 if __name__ == "__main__":
-    built = Path(sys.argv[1])
-    _write_wheel(
-        sys.argv[2], _files_of(built / "python/tenure") | {COMMAND: (built / "bin/tenure").read_bytes()}
-    )
+    _write_wheel(sys.argv[2], _files_of(Path(sys.argv[1])))

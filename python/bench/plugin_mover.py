@@ -1,4 +1,4 @@
-"""`plugin_mover.py LMCache|SGLang|vLLM DIR MEMORY_FD`: python_mover.py for a plug-in, one batch at a time.
+"""`plugin_mover.py LMCache|SGLang|vLLM [holder|asker] DIR MEMORY_FD`: python_mover.py for a plug-in.
 
 Stand-ins take the place of the stacks' base classes.
 """
@@ -78,11 +78,13 @@ def vllm(options: dict[str, Any], values: list[memoryview], memory: memoryview) 
 
 
 def main() -> None:
-    way, directory, file = sys.argv[1:]
+    way, *role, directory, file = sys.argv[1:]
     start = {"LMCache": lmcache, "SGLang": sglang, "vLLM": vllm}[way]
     options: dict[str, Any] = {"directory": directory, "head": 0, "namespace": way, "timeout": 10}
+    if role:
+        options |= {"head": int(role == ["asker"]), "shared": True}
     memory = memoryview(mmap.mmap(int(file), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE))
-    halves = {"write": memory, "read": memory[len(memory) // 2 :]}
+    halves = {"write": memory} | dict.fromkeys(("read", "load"), memory[len(memory) // 2 :])
     # A plug-in may skip a key that is there, so each pass has new keys, and evicts the last one's.
     cache = Cache(**options, capacity=len(memory) // 2 + BATCH_BYTES)
     moves: dict[tuple[str, int], Move] = {}
@@ -95,13 +97,13 @@ def main() -> None:
             assert stats
             print(stats.keeper_pid, flush=True)
             continue
+        start_at, end, batch = map(int, numbers or (0, count, max(1, BATCH_BYTES // size)))
         if (step, size) not in moves:
             half = halves[step][: size * count]
             moves[step, size] = start(options, [half[n * size :][:size] for n in range(count)], half)
-        batch = max(1, BATCH_BYTES // size)
         began = time.perf_counter()
-        for first in range(0, count, batch):
-            places = range(first, min(count, first + batch))
+        for first in range(start_at, end, batch):
+            places = range(first, min(end, first + batch))
             assert moves[step, size](step == "write", [f"{passes} {place}" for place in places], places)
         print(time.perf_counter() - began, flush=True)
 

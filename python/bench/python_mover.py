@@ -1,4 +1,4 @@
-"""`python_mover.py [shared-]claims|cache DIR MEMORY_FD`: tests/speed/value_mover.cc in Python."""
+"""`python_mover.py [shared-]claims|cache|holder|asker DIR MEMORY_FD`: value_mover.cc in Python."""
 
 import mmap
 import sys
@@ -26,12 +26,13 @@ class ClaimMover:
 
 
 class CacheMover:
-    def __init__(self, directory: str) -> None:
-        self.cache = Cache(directory, 0, namespace="python", timeout=10)
+    def __init__(self, directory: str, way: str) -> None:
+        self.shared = way in ("holder", "asker")
+        self.cache = Cache(directory, int(way == "asker"), namespace="python", timeout=10, shared=self.shared)
         self.size = 0
 
     def prepare(self, size: int, _count: int) -> int:
-        if size != self.size:
+        if size != self.size and not self.shared:
             self.cache.clear()
         self.size = size
         stats = self.cache.stats()
@@ -44,10 +45,17 @@ class CacheMover:
     def read(self, index: int, value: memoryview) -> None:
         assert self.cache.get_into(str(index), value)
 
+    def load(self, memory: memoryview, first: int, end: int, each: int) -> float:
+        began = time.perf_counter()
+        for places in (range(start, start + each) for start in range(first, end, each)):
+            rooms = [memory[place * self.size :][: self.size] for place in places]
+            assert all(self.cache.get_many_into(map(str, places), rooms))
+        return time.perf_counter() - began
+
 
 def main() -> None:
     way, directory, file = sys.argv[1:]
-    mover: ClaimMover | CacheMover = ClaimMover(directory) if "claims" in way else CacheMover(directory)
+    mover: ClaimMover | CacheMover = ClaimMover(directory) if "claims" in way else CacheMover(directory, way)
     memory = memoryview(mmap.mmap(int(file), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE))
     if way.startswith("shared-"):
         user: tenure.Worker | Cache = mover.worker if isinstance(mover, ClaimMover) else mover.cache
@@ -61,6 +69,9 @@ def obey(mover: ClaimMover | CacheMover, memory: memoryview) -> None:
         if step == "prepare":
             size, count = map(int, numbers)
             print(mover.prepare(size, count), flush=True)
+            continue
+        if step == "load" and isinstance(mover, CacheMover):
+            print(mover.load(memory[len(memory) // 2 :], *map(int, numbers)), flush=True)
             continue
         move, half = (mover.write, memory) if step == "write" else (mover.read, memory[len(memory) // 2 :])
         values = [half[index * size :][:size] for index in range(count)]

@@ -54,6 +54,8 @@ Batch<std::string> to_keys(const py::list& keys) {
   return texts;
 }
 
+Batch<std::string_view> views_of(const Batch<std::string>& texts) { return {texts.begin(), texts.end()}; }
+
 template <typename Byte>
 struct ValueBuffers {
   explicit ValueBuffers(py::handle object)
@@ -99,26 +101,37 @@ SharedCache open(const OptionalPath& directory, py::handle head, const OptionalP
   return cache;
 }
 
+// With `before`, the values are a prompt's pages, here and in get_many_into().
 std::vector<bool> set_many(Cache& self, const py::list& keys, const py::list& values, py::handle group,
-                           py::handle after) {
+                           py::handle after, const std::optional<py::list>& before) {
   const Batch<std::string> texts = to_keys(keys);
+  const Batch<std::string> head = before ? to_keys(*before) : Batch<std::string>();
   const std::string name = to_key(group, "group");
-  const std::string before = to_key(after, "group");
+  const std::string previous = to_key(after, "group");
   const auto buffers = to_buffers<const std::byte>(values, texts.size());
   Batch<CacheSet> items;
   for (size_t at = 0; at < texts.size(); ++at) items.push_back({texts[at], buffers[at].parts});
-  call_cache([&] { self.set_many(items, {name, before}); });
+  call_cache([&] {
+    if (!before) return self.set_many(items, {name, previous});
+    self.set_prefix(items, views_of(head),
+                    name.empty() ? std::nullopt : std::optional(CacheGroup{name, previous}));
+  });
   std::vector<bool> stored;
   for (const CacheSet& item : items) stored.push_back(item.stored);
   return stored;
 }
 
-py::list get_many_into(Cache& self, const py::list& keys, const py::list& targets, bool exact) {
+py::list get_many_into(Cache& self, const py::list& keys, const py::list& targets, bool exact,
+                       const std::optional<py::list>& before) {
   const Batch<std::string> texts = to_keys(keys);
+  const Batch<std::string> head = before ? to_keys(*before) : Batch<std::string>();
   const auto buffers = to_buffers<std::byte>(targets, texts.size());
   Batch<CacheGet> items;
   for (size_t at = 0; at < texts.size(); ++at) items.push_back({texts[at], buffers[at].parts, exact});
-  call_cache([&] { self.get_many(items); });
+  call_cache([&] {
+    if (!before) return self.get_many(items);
+    self.get_prefix_into(items, views_of(head));
+  });
   py::list sizes;
   for (size_t at = 0; at < items.size(); ++at) {
     if (items[at].size && !items[at].loaded && !exact) {
@@ -153,7 +166,7 @@ py::list get_many(Cache& self, const py::list& keys) {
   Batch<CacheGet> items;
   std::vector<std::optional<uint64_t>> sizes;
   // Any call may have to join the host, as in a forked child, and the thread that does so needs the GIL.
-  call_cache([&] { sizes = self.size_of_many(Batch<std::string_view>(texts.begin(), texts.end())); });
+  call_cache([&] { sizes = self.size_of_many(views_of(texts)); });
   for (size_t key = 0; key < texts.size(); ++key) {
     if (const std::optional<uint64_t> size = sizes[key]) {
       parts[items.size()] = values.emplace_back(*size, PY_SSIZE_T_MAX).bytes();
@@ -180,7 +193,7 @@ template <typename Call>
 auto for_keys(Call call) {
   return [call](Cache& self, const py::list& keys) {
     const Batch<std::string> texts = to_keys(keys);
-    const Batch<std::string_view> views(texts.begin(), texts.end());
+    const Batch<std::string_view> views = views_of(texts);
     decltype(std::invoke(call, self, views)) outcomes;
     call_cache([&] { outcomes = std::invoke(call, self, views); });
     return outcomes;
@@ -205,11 +218,14 @@ bool clear(Cache& self) {
 }
 
 py::object stats(Cache& self) {
-  std::optional<CacheStats> got;
+  std::optional<Cache::Stats> got;
   call_cache([&] { got = self.stats(); });
   if (!got) return py::none();
-  return py::make_tuple(got->values, got->value_bytes, got->claimed_bytes, got->capacity, got->hits,
-                        got->misses, got->evictions, got->keeper_pid);
+  const NamespaceStats& own = got->name_space;
+  return py::make_tuple(
+      got->values, got->value_bytes, got->claimed_bytes, got->capacity, got->hits, got->misses,
+      got->evictions, got->keeper_pid,
+      py::make_tuple(own.values, own.bytes, in_seconds(own.coldest), own.hits, own.misses, own.evictions));
 }
 
 }  // namespace

@@ -64,9 +64,7 @@ py::object record(const char* name) { return py::module_::import("tenure.extents
 template <typename T>
 py::list to_python(const std::vector<T>& items);
 
-py::object to_python(const BlockRange& range) {
-  return py::module_::import("builtins").attr("range")(range.first, range.first + range.count);
-}
+py::object to_python(const BlockRange& range) { return to_python_range(range); }
 
 py::object to_python(const Extent& extent) {
   return record("Extent")(extent.head, extent.device, to_text(extent.id), to_text(extent.tag),

@@ -173,7 +173,10 @@ void PythonBuffer::open_tensor(py::handle object) {
   const DlTensor& tensor = versioned ? header->tensor : *static_cast<const DlTensor*>(exported);
   if (tensor.device_type != kCpu && tensor.device_type != kPinnedForCuda &&
       tensor.device_type != kPinnedForRocm) {
-    throw py::value_error("the tensor is not in the CPU's memory: copy it first, as its cpu() does");
+    throw py::value_error(
+        "the tensor is not in the CPU's memory: to send it, pass its cpu(); to fill it, read into a CPU "
+        "tensor, "
+        "best a pinned one, and then copy_() that into it");
   }
   const uint64_t bits = uint64_t{tensor.bits} * tensor.lanes;
   const uint64_t stored_bits = (flags & kPaddedToBytes) != 0 ? (bits + 7) / 8 * 8 : bits;

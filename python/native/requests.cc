@@ -96,6 +96,9 @@ void bind_requests(Module& module, Class& worker) {
                     "A manager asks because others are refused, and asks again while they are.")
       .def_readonly("drain", &ReleaseRequest::drain,
                     "A whole device is wanted or, with `shortage`, the host is being drained.")
+      .def_property_readonly(
+          "within", [](const ReleaseRequest& self) { return to_python_range(self.within); },
+          "Unless this range is empty, any blocks in it will do in place of `blocks`: give the coldest.")
       .def("__repr__", [](const ReleaseRequest& self) {
         return fmt::format("<tenure.ReleaseRequest amount={}>", self.amount);
       });

@@ -1,4 +1,4 @@
-"""The worker's calls for asyncio.
+"""The worker's and the cache's calls for asyncio.
 
     async with await tenure.aio.connect() as worker, await worker.claim(blocks=4) as claim:
         await claim.write(0, b"hello")
@@ -22,10 +22,11 @@ from typing import Any, TypeAlias, TypeVar, cast
 from tenure import _native
 from tenure._native import DEFAULT_TIMEOUT, CallEnd, Completions
 from tenure._types import Buffer, StrPath
+from tenure.cache._aio import Cache
 from tenure.errors import Error, Unavailable
 from tenure.permit import Permit
 
-__all__ = ["Claim", "Reserve", "Worker", "connect"]
+__all__ = ["Cache", "Claim", "Reserve", "Worker", "connect"]
 
 _T = TypeVar("_T")
 # An ordinary function, which runs on the event loop's thread.

@@ -288,19 +288,3 @@ def test_a_connect_and_a_rejoin_outlast_restarts_of_an_agent_that_reaches_no_dev
                 wait_until(lambda: sum("answer" in each for each in query(cluster, "ping")["workers"]) == 2)
         assert rejoining.result().release()
         assert joining.result().release()
-
-
-def test_an_agent_that_keeps_the_lock_open_as_before_0_4_0_is_refused(configure):
-    cluster = configure().start()
-    with dial(cluster) as agent, socket.socket(socket.AF_UNIX, agent.type) as stand_in:
-        join(agent)
-        text, (lock,), _, _ = socket.recv_fds(agent, 4096, 1)
-        letter = json.loads(text)
-        del letter["unshared"]
-        stand_in.bind(str(cluster.runtime / "stand-in"))
-        stand_in.listen()
-        with open(lock, "wb"), ThreadPoolExecutor() as threads:
-            joining = threads.submit(tenure.connect, socket=cluster.runtime / "stand-in", timeout=60)
-            with stand_in.accept()[0] as peer, pytest.raises(tenure.Unavailable, match="upgrade the agent"):
-                socket.send_fds(peer, [json.dumps(letter).encode()], [lock])
-                joining.result()

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -21,6 +22,19 @@ def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(
     dying.kill()
     wait_until(lambda: cluster.status()["owned"] == len(claims[1].blocks), timeout=1)
     assert "rejected: 0" in cluster.tenure("audit").stdout
+
+
+@pytest.mark.xfail(reason="it counts as a shutdown, which takes 5 s", raises=pytest.fail.Exception)
+def test_so_is_the_last_worker_of_its_host(configure):
+    cluster = configure().start()
+    dying = cluster.spawn_worker(0)
+    dying.execute("claim = worker.claim(5)")
+    cluster.agents[0].stop()
+    began = time.monotonic()
+    dying.kill()
+    wait_until(lambda: cluster.status()["owned"] == 0)
+    if (took := time.monotonic() - began) > 1:
+        pytest.fail(f"it took {took:.1f} s")
 
 
 @pytest.mark.xfail(reason="no device can tell it from the next test's worker", raises=AssertionError)

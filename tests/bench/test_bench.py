@@ -389,6 +389,10 @@ class TestSeparateMachines:
         assert merged["total"]["evictions_per_s"] > 0
         assert merged["total"]["written_us"]["max"] > 0
         assert all(merged["total"]["held_blocks_by_host"])
+        phase = merged["phases"]["0"]
+        assert sum(host["ops"] for host in phase["hosts"]) == round(phase["ops_per_s"] * phase["seconds"])
+        tables = run(sys.executable, ROOT / "scripts" / "where.py", tmp_path / "127.0.0.1" / "report.json")
+        assert "| last host |" in tables.stdout
 
 
 def test_with_reserves_every_promise_holds_while_hosts_fail_and_the_report_says_what_they_hold(bench):

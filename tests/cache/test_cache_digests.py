@@ -1,9 +1,13 @@
 """Values whose digests are computed while they move, and those that version 0.4.0 hashed whole."""
 
+import os
 import random
+import signal
 
 import pytest
 
+from harness import is_running, wait_until
+from releases import V0_4, build, programs_of, upgrade_at_once, upgrade_by_way_of_previous
 from values import KIB, MIB, program
 
 SIZES = [0, 447, 448, 449, 64 * KIB, 64 * KIB + 1, 643 * KIB, 3 * MIB + 5, 17 * MIB + 28]
@@ -31,12 +35,20 @@ def test_a_value_hits_however_its_setter_and_its_getter_cut_it(one_cluster, open
 
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
-def test_values_of_the_last_release_hit(one_cluster, open_cache):
-    cache = open_cache(one_cluster)
+@pytest.mark.parametrize("steps", [upgrade_at_once, upgrade_by_way_of_previous])
+def test_values_that_0_4_0_stored_hit(configure, open_cache, steps):
+    with programs_of(build(V0_4)):
+        cluster = configure(hosts=1).start()
     source = f"""
 import random
 cache = Cache(sys.argv[1], 0, timeout=30)
-print(all(cache.set(str(size), random.Random(size).randbytes(size)) for size in {SIZES}))"""
-    with program(source, one_cluster.dir, release="c1818ccc") as user:
-        assert user.stdout.read() == "True\n"
+assert all(cache.set(str(size), random.Random(size).randbytes(size)) for size in {SIZES})
+print(cache.stats().keeper_pid)"""
+    with program(source, cluster.dir, release=V0_4) as user:
+        keeper = int(user.stdout.read())
+    os.kill(keeper, signal.SIGTERM)
+    wait_until(lambda: not is_running(keeper))
+    for _ in steps(cluster):
+        cluster.wait_attached()
+    cache = open_cache(cluster)
     assert all(cache.get(str(size)) == value(size) for size in SIZES)

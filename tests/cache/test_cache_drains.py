@@ -5,7 +5,6 @@ import itertools
 import os
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -163,23 +162,6 @@ def test_a_host_at_its_quota_loses_little(configure, open_cache):
     cluster.tenure("quota", 0, "128MiB")
     cluster.tenure("device", "drain", 0)
     assert cache.stats().values >= 59
-
-
-def test_a_drain_waits_for_room_again_after_five_evictions(configure, open_cache):
-    """At a quota, a manager needs that time to move it. Any delay only lengthens what is measured."""
-    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
-    cluster.tenure("device", "drain", 0)
-    with cluster.connect(1).claim(8, wait=True, timeout=30):
-        cluster.tenure("device", "undrain", 0)
-        cache, keys = open_cache(cluster), map(str, itertools.count())
-        wait_until(lambda: cache.set(next(keys), bytes(BLOCK)) and cache.stats().values == 8)
-        before_fifth = asked = time.monotonic()
-        cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
-        while (left := cache.stats().values) > 0:
-            before_fifth = asked if left > 3 else before_fifth
-            time.sleep(0.02)
-            asked = time.monotonic()
-        assert time.monotonic() - before_fifth >= 2
 
 
 def test_a_drained_host_passes_its_shared_values_on(configure, open_cache, transport):

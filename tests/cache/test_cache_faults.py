@@ -8,8 +8,9 @@ import time
 
 import pytest
 
-from harness import BLOCK, pause, wait_until
+from harness import BLOCK, is_running, pause, wait_until
 from keepers import LARGE, READERS, WRITING, freeze, keeper_paused, restart_keeper
+from sharing import start_members
 from values import MIB, spawn_user, value_of
 
 
@@ -322,3 +323,28 @@ def test_no_wrong_byte_under_churn_and_every_fault(configure, open_cache, transp
     assert sum(result["hits"] for result in results) > 0
     assert sum(result["wrong"] for result in results) == 0
     cluster.audit()
+
+
+# Its thread that watches the keeper then runs whenever the caller lets go of a lock.
+CALLER_YIELDS = """
+core = {max(os.sched_getaffinity(0))}
+for thread in os.listdir("/proc/self/task"):
+    os.sched_setaffinity(int(thread), core)
+os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+"""
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("prelude", ["", CALLER_YIELDS], ids=["plain", "caller yields"])
+def test_another_process_hits_the_first_set_after_a_keepers_restart(configure, open_cache, prelude):
+    cluster = start_members(configure, hosts=1)
+    setter, reader = open_cache(cluster), spawn_user(cluster, timeout=60)
+    assert setter.set("first", b"value") and reader.execute("result = cache.exists('first')")
+    reader.execute(prelude)
+    for number in range(300):  # at least one restart in four shows it
+        os.kill(keeper := wait_until(setter.stats).keeper_pid, signal.SIGKILL)
+        while is_running(keeper):
+            time.sleep(0.001)
+        wait_until(lambda key=str(number): setter.set(key, b"value"))
+        assert reader.execute(f"result = cache.get('{number}') == b'value'")
+        time.sleep(number % 10 / 100)  # so that the kills meet its watch in every phase

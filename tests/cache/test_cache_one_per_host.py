@@ -196,10 +196,12 @@ def test_a_socket_at_a_path_that_was_a_link_has_a_cache_of_its_own(configure, op
 
 
 @pytest.mark.release_only  # the sanitizers need terabytes of address space
-@pytest.mark.parametrize(("room", "kept"), [(512 * MIB, b"old"), (4 * MIB, None)])
-def test_a_user_that_cannot_map_the_whole_index_leaves_no_earlier_value(one_cluster, open_cache, room, kept):
+@pytest.mark.parametrize("room", [512 * MIB, 4 * MIB])
+def test_a_user_that_cannot_map_the_whole_index_leaves_no_earlier_value(one_cluster, open_cache, room):
     cache, user = open_cache(one_cluster), one_cluster.spawn_worker()
-    assert all(cache.set_many({"set": b"old", "deleted": b"old", "kept": b"old"}))
+    doomed = open_cache(one_cluster, namespace="cleared")
+    many = dict.fromkeys(map(str, range(5000)), b"old")  # so that their entries lie far apart
+    assert all(cache.set_many({"set": b"old"} | many | {"deleted": b"old"})) and all(doomed.set_many(many))
     assert user.execute(f"""
 import resource
 def allow(room):
@@ -207,11 +209,12 @@ def allow(room):
     resource.setrlimit(resource.RLIMIT_AS, (size + room, resource.RLIM_INFINITY))
 allow({1024 * MIB})
 cache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20)
+doomed = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, namespace="cleared", timeout=20)
 allow({room})
-result = not cache.set("set", b"new")
-cache.delete("deleted")
+result = not cache.set("set", b"new") and cache.delete("deleted") and doomed.clear()
 """)
-    assert cache.get_many(["set", "deleted", "kept"]) == [None, None, kept]
+    assert cache.get_many(["set", "deleted", *many]) == [None, None, *many.values()]
+    assert not any(doomed.exists_many(many))
 
 
 @pytest.mark.release_only  # the sanitizers need terabytes of address space

@@ -34,12 +34,30 @@ def test_the_loss_of_a_device_spoils_only_whole_prompts(configure, open_cache, s
     assert [len({*cache.exists_many(keys)}) for keys in prompts.values()] == [1] * len(prompts)
 
 
-@pytest.mark.parametrize("drained", ["device", "host"])
-def test_a_drain_moves_values_to_one_device(configure, open_cache, drained):
+@pytest.fixture
+def filled(configure, open_cache):
     cluster = start_members(configure, hosts=2, devices=3, size="3GiB")
-    cache, _heir = (open_cache(cluster, head, shared=True) for head in range(2))
+    cache, heir = (open_cache(cluster, head, shared=True) for head in range(2))
     assert all(cache.set(str(number), PAGE) for number in range(180))
+    return cluster, heir
+
+
+def test_a_devices_drain_moves_values_to_one_device(filled):
+    cluster, _ = filled
     fullest = min(cluster.status()["devices"], key=lambda device: device["free"])["index"]
-    cluster.tenure(drained, "drain", fullest if drained == "device" else 0)
+    cluster.tenure("device", "drain", fullest)
     stores = [line for line in cluster.log() if (line["op"], line.get("area")) == ("store", "data")]
     assert len({line["device"] for line in stores if line["worker"] == "cache-keeper"}) == 1
+
+
+def test_a_hosts_drain_leaves_values_on_their_devices(filled):
+    cluster, heir = filled
+
+    def blocks_of(op, head):
+        lines = [line for line in cluster.log() if (line["op"], line.get("area")) == (op, "data")]
+        return {line["block"] for line in lines if line["head"] == head and line["worker"] != "cache-keeper"}
+
+    written = blocks_of("store", 0)
+    cluster.tenure("host", "drain", 0)
+    assert all(heir.get(str(number)) == PAGE for number in range(180))
+    assert len(written) >= 57 and blocks_of("load", 1) == written

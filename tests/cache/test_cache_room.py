@@ -11,7 +11,6 @@ import pytest
 from harness import BLOCK, wait_until, watch
 from keepers import first_block, index_of, keeper_paused
 from sharing import WAITS_FOR_HOLDERS, start_members
-from values import program
 
 
 @pytest.mark.quiet
@@ -74,36 +73,17 @@ def inherit_while_a_device_is_away(configure, open_cache, clears):
 
 def test_a_cleared_value_goes_though_it_was_inherited_while_a_device_was_away(configure, open_cache):
     leaver, heir, kept = inherit_while_a_device_is_away(configure, open_cache, clears=1)
-    # A clear fails until the device is back, and its epoch may lie behind that of the other namespace.
+    # A clear fails until the device is back.
     wait_until(lambda: leaver.clear() and heir.stats().values == 1)
     assert kept.get("key") == b"value"
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="an offer has one epoch for all namespaces", raises=pytest.fail.Exception)
 def test_it_goes_though_another_namespace_was_cleared_often(configure, open_cache):
     leaver, heir, _ = inherit_while_a_device_is_away(configure, open_cache, clears=300)
     wait_until(leaver.clear)
     if not watch(lambda: heir.stats().values == 1, 5):
         pytest.fail("it is still there")
-
-
-@pytest.mark.release_only
-@pytest.mark.timeout(1800)  # it may have to build that release
-@pytest.mark.xfail(reason="its set does not tell the keeper the epoch", raises=AssertionError)
-def test_a_value_of_a_program_of_0_5_is_wiped_after_another_hosts_clear(configure, open_cache):
-    def is_wiped(secret):
-        return secret not in worker.load(first_block(cluster) * BLOCK, BLOCK)
-
-    cluster = start_members(configure, hosts=2)
-    worker = cluster.connect(0)
-    assert open_cache(cluster, shared=True).set("new", b"a new secret")
-    source = "print(Cache(sys.argv[1], 0, shared=True, timeout=60).set('old', b'an old secret'))"
-    with program(source, cluster.dir, release="ab55d306") as user:
-        assert user.stdout.read() == "True\n" and not is_wiped(b"an old secret")
-    assert open_cache(cluster).set("kept", b"value") and open_cache(cluster, 1, shared=True).clear()
-    wait_until(lambda: is_wiped(b"a new secret"))
-    assert watch(lambda: is_wiped(b"an old secret"), 5)
 
 
 @pytest.mark.release_only

@@ -1,25 +1,19 @@
-"""Programs and keepers of version 0.4.0 share a host's cache with those of this one."""
+"""Programs and keepers of the previous release share a host's cache with those of this one."""
 
-import contextlib
 import os
 import signal
-import socket
-import struct
-import time
 
 import pytest
 
-import tenure
 from faults import paused
 from harness import is_running, pause, wait_until
-from keepers import index_of, overwrite, restart_keeper, stop_keeper
+from keepers import stop_keeper
+from releases import PREVIOUS
 from sharing import WAITS_FOR_HOLDERS, start_members
 from tenure.cache import Cache
 from values import MIB, program, value_of
 
 pytestmark = [pytest.mark.release_only, pytest.mark.timeout(1800)]  # the first may have to build that release
-PREVIOUS = "c1818ccc"
-SEALED = 352  # in the index
 
 
 def test_values_outlast_a_keeper_of_the_last_release_between_two_of_this(configure, open_cache):
@@ -39,19 +33,6 @@ print(cache.stats().keeper_pid)"""
     os.kill(keeper, signal.SIGTERM)
     wait_until(lambda: not is_running(keeper))
     assert sum(open_cache(cluster).exists_many(keys)) == len(keys)
-
-
-def test_a_keeper_of_the_last_release_must_be_restarted_before_its_host_shares(configure, open_cache):
-    cluster = start_members(configure, hosts=2)
-    source = "print(Cache(socket=sys.argv[1], timeout=30).set('key', b'value'))"
-    with program(source, cluster.runtime / "host-0.sock", release=PREVIOUS) as user:
-        assert user.stdout.read() == "True\n"
-    private = open_cache(cluster)
-    with pytest.raises(tenure.Unavailable, match="too old to share"):
-        open_cache(cluster, shared=True)
-    restart_keeper(cluster, private)
-    assert open_cache(cluster, shared=True).set("key", b"shared")
-    assert open_cache(cluster, 1, shared=True).get("key") == b"shared"
 
 
 def test_a_program_of_the_last_release_shrinks_a_namespace_to_its_capacity(one_cluster, open_cache):
@@ -135,7 +116,7 @@ def test_no_value_is_lost_while_users_of_two_releases_run_through_an_upgrade_and
         both_work(2)
 
 
-def test_links_that_the_last_release_left_lead_to_no_other_hosts_cache(one_cluster, open_cache):
+def test_links_that_0_4_0_left_lead_to_no_other_hosts_cache(one_cluster, open_cache):
     assert open_cache(one_cluster).set("key", b"of host 0")
     for suffix in ["index", "sock", "lock"]:
         (one_cluster.runtime / f"host-1.cache.{suffix}").symlink_to(f"host-0.cache.{suffix}")
@@ -143,39 +124,18 @@ def test_links_that_the_last_release_left_lead_to_no_other_hosts_cache(one_clust
         assert "key" not in cache and cache.set("key", b"of host 1")
 
 
-def test_a_keeper_that_writes_no_checksums_as_before_0_4_0_is_refused(one_cluster, open_cache, caplog):
-    with program(LINKED_USER, one_cluster.runtime / "host-0.sock", release=PREVIOUS) as user:
-        assert ask(user, "cache.set('key', b'old')") == "True"
-        overwrite(one_cluster, SEALED, bytes(8))
-        cache = open_cache(one_cluster)
-        assert (cache.get("key"), cache.set("other", b"new")) == (None, False)
-        assert "0.3.0 or earlier: upgrade it" in caplog.text
-
-
-def test_a_user_that_greets_as_before_0_4_0_is_refused(one_cluster, open_cache):
-    open_cache(one_cluster)
-    with (
-        index_of(one_cluster).open("rb") as index,
-        socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as user,
-    ):
-        user.connect(str(index_of(one_cluster).with_suffix(".sock")))
-        user.send(struct.pack("<II8s24x", 2, 1, index.read(24)[16:]))
-        assert user.recv(64) == b""
-    wait_until(lambda: "0.3.0: upgrade it" in index_of(one_cluster).with_suffix(".log").read_text())
-
-
-def assert_found_by_0_5(cluster, values):
+def assert_found_by_a_new_process(cluster, values):
     source = f"""
 import time
 cache, end = Cache(sys.argv[1], 0, shared=True, timeout=30), time.monotonic() + 30
 while not (found := all(map(cache.exists, {[*values]}))) and time.monotonic() < end:
     time.sleep(0.05)
 print(found)"""
-    with program(source, cluster.dir, release="ab55d306") as user:
+    with program(source, cluster.dir) as user:
         assert user.stdout.read() == "True\n"
 
 
-def test_a_program_of_0_5_finds_a_value_of_which_its_own_host_has_lost_a_copy(configure, open_cache):
+def test_a_process_finds_a_value_of_which_its_own_host_has_lost_a_copy(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     loser, holder = (open_cache(cluster, head, shared=True) for head in range(2))
     values = {f"page-{number}": b"value" for number in range(32)}
@@ -183,10 +143,10 @@ def test_a_program_of_0_5_finds_a_value_of_which_its_own_host_has_lost_a_copy(co
     os.kill(keeper := loser.stats().keeper_pid, signal.SIGKILL)
     wait_until(lambda: (stats := loser.stats()) and stats.keeper_pid != keeper)
     assert loser.set("other", b"value") and all(holder.set_many(values))
-    assert_found_by_0_5(cluster, values)
+    assert_found_by_a_new_process(cluster, values)
 
 
-def test_a_program_of_0_5_finds_values_whose_hints_return_to_a_device_with_old_ones(configure, open_cache):
+def test_a_process_finds_values_whose_hints_return_to_a_device_with_old_ones(configure, open_cache):
     def hint_accesses(device, head):
         lines = cluster.log("--device", device)
         return sum(line.get("area") == "cache-hints" and line["head"] == head for line in lines)
@@ -206,28 +166,4 @@ def test_a_program_of_0_5_finds_values_whose_hints_return_to_a_device_with_old_o
     with paused(cluster.agents[1]):  # so the loser's keeper hears of it first
         cluster.tenure("device", "remove", 1)
         wait_until(lambda: hint_accesses(0, 0) > before)
-    assert_found_by_0_5(cluster, values)
-
-
-@pytest.mark.xfail(reason="an old keeper clears only a key's first hint", raises=pytest.fail.Exception)
-def test_a_program_of_0_5_finds_what_later_ones_set_through_keepers_of_0_5(configure, open_cache):
-    cluster, keys = start_members(configure), [f"page-{number}" for number in range(200)]
-    source = f"""
-cache = Cache(sys.argv[1], int(sys.argv[2]), shared=True, timeout=60)
-print(cache.set("its keeper", b"is of 0.5.0"), flush=True)
-if sys.stdin.readline():
-    print(all(map(cache.exists, {keys})), flush=True)"""
-    with contextlib.ExitStack() as stack:
-        old = [stack.enter_context(program(source, cluster.dir, head, release="ab55d306")) for head in "012"]
-        assert all(user.stdout.readline() for user in old)
-        new = [open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True) for head in range(3)]
-        values = dict.fromkeys(keys, b"value")
-        for cache in new:
-            wait_until(lambda cache=cache: all(cache.set_many(values)))
-        for key in keys:
-            wait_until(lambda key=key: new[0].delete(key) is not None)
-            time.sleep(0.01)  # so that the keepers hear of them in every order
-        wait_until(lambda: all(new[2].set_many(values)))
-        print("ask", file=old[1].stdin, flush=True)
-        if old[1].stdout.readline() != "True\n":
-            pytest.fail("some missed")
+    assert_found_by_a_new_process(cluster, values)

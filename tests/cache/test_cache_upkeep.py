@@ -189,7 +189,7 @@ def test_a_strict_umask_leaves_the_keepers_files_open_to_the_next_keeper(one_clu
         os.umask(before)
     modes = {path.suffix: stat.S_IMODE(path.stat().st_mode) for path in one_cluster.runtime.glob("*.cache.*")}
     shared = (one_cluster.runtime / "host-0.sock").stat().st_mode & 0o666
-    assert modes == dict.fromkeys([".lock", ".service", ".log", ".index", ".sock"], shared)
+    assert modes == dict.fromkeys([".lock", ".service", ".log", ".index", ".ledger", ".sock"], shared)
 
 
 def test_sockets_whose_names_differ_after_the_last_dot_have_a_cache_each(configure, open_cache):

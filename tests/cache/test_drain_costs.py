@@ -40,7 +40,8 @@ def test_a_hosts_drain_says_what_it_passed_on_and_dropped(configure, open_cache)
     fill(open_cache(cluster), 7, 100)
     assert heir.set("own", bytes(MIB))
     said = cluster.tenure("host", "drain", 0).stdout
-    assert "passed 3 shared values on. Dropped 2 shared values for which no other member had room" in said
+    assert "had 5 shared values, and passed 3 shared values on." in said
+    assert "Dropped 2 shared values for which no other member had room" in said
     counts = {"passed_on": 3, "dropped_without_room": 2, "dropped_out_of_reach": 0, "dropped_private": 7}
     assert cluster.json("host", "drain", 0)["cache"] == counts
     cluster.tenure("quota", 0, "none")
@@ -72,7 +73,7 @@ def test_a_devices_drain_says_what_it_dropped(configure, open_cache):
         fill(cache := open_cache(cluster), 16, MIB)
     with cluster.connect(1).claim(5, wait=True, timeout=30):
         counts = cluster.json("device", "drain", 0)["cache"]
-    assert counts == {"dropped_without_room": 10, "dropped_out_of_reach": 0} and cache.stats().values == 6
+    assert counts == {"dropped_without_room": 10} and cache.stats().values == 6
 
 
 def test_a_cache_at_its_quota_makes_way_in_proportion(configure, open_cache):
@@ -152,9 +153,7 @@ def begin_drain(cluster):
     return lambda: sum(map(int, re.findall(r"Dropped (\d+)", drain.communicate()[0])))
 
 
-@pytest.mark.long
-def test_a_devices_drain_does_not_count_what_a_lowered_quota_costs(configure, open_cache):
-    """It needs a keeper that is not held up for 250 ms."""
+def test_a_devices_drain_counts_what_a_lowered_quota_costs_meanwhile(configure, open_cache):
     cluster = start_members(configure, hosts=2, devices=2)
     with only_on_device_0(cluster):
         claim = cluster.connect(1).claim(1, wait=True, timeout=30)
@@ -163,7 +162,7 @@ def test_a_devices_drain_does_not_count_what_a_lowered_quota_costs(configure, op
         fill(cache := open_cache(cluster), 4)
         cluster.tenure("quota", 0, "4MiB")
         wait_until(lambda: cache.stats().values <= 2)
-    assert dropped() == 0
+    assert dropped() == 4 - cache.stats().values
 
 
 def test_a_devices_drain_counts_what_other_caches_give_up_for_it(configure, open_cache):

@@ -2,7 +2,6 @@
 
 import itertools
 import random
-import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,8 +14,8 @@ from sharing import WAITS_FOR_HOLDERS, start_members
 from values import KIB, value_of
 
 HOSTS = 4
-UNIT = 128 * KIB  # so that no gap is too short to use
-LARGEST = 5 * UNIT
+SMALL = range(128 * KIB, 640 * KIB + 1, 128 * KIB)  # so that no gap is too short to use
+WHOLE_BLOCKS = [BLOCK]
 CLEARLY_OLDER = 0.5  # seconds, which is more than a letter takes
 
 
@@ -29,13 +28,13 @@ class Confirmed:
 
 
 class Ledger:
-    def __init__(self, caches):
-        self.caches, self.values, self.numbers = caches, {}, itertools.count()
+    def __init__(self, caches, sizes):
+        self.caches, self.sizes, self.values, self.numbers = caches, sizes, {}, itertools.count()
 
     def set(self, head, rng):
         key, size, began = (
             f"key-{next(self.numbers)}",
-            rng.randrange(UNIT, LARGEST + 1, UNIT),
+            rng.choice(self.sizes),
             time.monotonic(),
         )
         stored = self.caches[head].set(key, value_of(key, size))
@@ -75,7 +74,8 @@ def drain_under_load(cluster, ledger, rng, leavers, readers):
         try:
             device = pool.submit(drain, rng.random() / 2, "device", "drain", rng.randrange(2))
             hosts = {head: pool.submit(drain, rng.random() / 2, "host", "drain", head) for head in leavers}
-            assert not any(device.result().values())
+            evicted = device.result()  # by anybody, while it ran
+            assert not (readers and any(evicted.values()))
             said = {head: future.result() for head, future in hosts.items()}
         finally:
             ended.set()
@@ -93,8 +93,9 @@ def drain_under_load(cluster, ledger, rng, leavers, readers):
         *(pytest.param(*case, marks=pytest.mark.long) for case in itertools.product(range(4, 60), (1, 2))),
     ],
 )
-def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache, seed, leaving):
-    rng = random.Random(seed)
+@pytest.mark.parametrize("sizes", [SMALL, WHOLE_BLOCKS], ids=["small", "whole blocks"])
+def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache, seed, leaving, sizes):
+    rng, largest = random.Random(seed), max(sizes)
     cluster = start_members(configure, hosts=HOSTS, devices=2, size="1GiB")
     leavers = rng.sample(range(HOSTS), leaving)
     stayers = [head for head in range(HOSTS) if head not in leavers]
@@ -106,10 +107,10 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
         open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=capacities.get(head))
         for head in range(HOSTS)
     ]
-    ledger = Ledger(caches)
+    ledger = Ledger(caches, sizes)
     for _ in range(3):
         for head in [*range(HOSTS), *rng.choices(range(HOSTS), [rng.random() for _ in caches], k=60)]:
-            if ledger.bytes_of(head) + LARGEST <= capacities.get(head, 32 * BLOCK):
+            if ledger.bytes_of(head) + largest <= capacities.get(head, 32 * BLOCK):
                 assert ledger.set(head, rng)
         time.sleep(CLEARLY_OLDER)
 
@@ -120,20 +121,25 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
     gone = {key: value for key, value in ledger.values.items() if not ledger.hits(stayers[0], key)}
     stats = [cache.stats() for cache in caches]
     assert not missed and len(gone) <= sum(each.evictions for each in stats)
-    assert not gone or all(capacities[head] - stats[head].value_bytes < LARGEST for head in stayers)
+    # Only whole blocks move, and the fewest that are worth severing small values for are two.
+    unusable = BLOCK if sizes == WHOLE_BLOCKS else 2 * BLOCK + largest
+    assert not gone or all(capacities[head] - stats[head].value_bytes < unusable for head in stayers)
 
     def older_bytes(head, than):
         kept = (value for key, value in ledger.values.items() if key not in gone and holders[key] == head)
         return sum(value.size for value in kept if value.ended + CLEARLY_OLDER < than.began)
 
+    severed = dict.fromkeys(leavers, 0)
     for key, value in gone.items():
         # An older one may have fitted a gap.
         heads = stayers if value.head in leavers else [value.head]
-        assert any(older_bytes(head, value) < 2 * LARGEST for head in heads), key
+        if not any(older_bytes(head, value) < 2 * max(SMALL) for head in heads):
+            assert value.head in leavers and sizes == SMALL, key
+            severed[value.head] += value.size
+    # An heir evicts for a whole parcel at once, and a second drain may come between two parcels.
+    assert leaving > 1 or max(severed.values()) < unusable
     for head, counts in said.items():
-        log = (cluster.runtime / f"host-{head}.cache.log").read_text()
-        by_heirs = sum(map(int, re.findall(r"(\d+) were evicted by their heirs", log)))
-        assert counts["dropped_without_room"] == stats[head].evictions + by_heirs <= len(gone)
+        assert stats[head].evictions <= counts["dropped_without_room"] <= len(gone)
         assert counts["dropped_out_of_reach"] == 0
         own = sum(value.head == head for value in ledger.values.values())
         assert counts["passed_on"] + counts["dropped_without_room"] >= own

@@ -14,7 +14,7 @@ import tenure
 from faults import paused
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper, stop_keeper
-from sharing import WAITS_FOR_HOLDERS, first_host_no_member, start_members, start_sharing
+from sharing import WAITS_FOR_HOLDERS, first_host_no_member, start_members, start_sharing, trap_manifest
 from values import KIB, value_of
 from wiretap import OPS, Trap, Wiretap
 
@@ -232,6 +232,24 @@ def test_a_drain_does_not_blame_a_running_host_that_is_no_longer_a_member(config
     assert (counts["dropped_without_room"], counts["dropped_out_of_reach"]) == (2, 0)
 
 
+def await_loss(cluster, head):
+    """By its keeper's log, since the leaver refills it at once, and a user can learn of a fence first."""
+    wait_until(lambda: "[warning] lost " in (cluster.runtime / f"host-{head}.cache.log").read_text())
+
+
+def await_listening(cluster, open_cache, head):
+    """By a set in another namespace, which cannot take the capacity that was just promised to the leaver."""
+    cache = open_cache(cluster, head, namespace="other", shared=True, timeout=WAITS_FOR_HOLDERS)
+    wait_until(lambda: cache.set("again", b"value"))
+
+
+def restart_full_heir(cluster, heir):
+    """Its next keeper knows of no capacity until the user is back, and would take the other values."""
+    cluster.tenure("quota", 1, 2 * BLOCK)
+    restart_keeper(cluster, heir)
+    cluster.tenure("quota", 1, "none")
+
+
 @contextlib.contextmanager
 def drain_held_after_one_value(cluster, open_cache):
     """Host 1 has taken one of host 0's three values, and the others wait for host 2, which is paused."""
@@ -255,48 +273,44 @@ def test_only_what_an_heir_still_holds_counts_as_passed_on(configure, open_cache
         pid = heir.stats().keeper_pid
         if fault == "fenced":
             cluster.tenure("fence", 1)
-            wait_until(lambda: heir.stats().values == 0)
+            await_loss(cluster, 1)
         elif fault == "gone":
             heir.close()
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: not cluster.host(1)["workers"])
+        elif fault == "restarted":
+            restart_full_heir(cluster, heir)
         else:
-            os.kill(pid, signal.SIGKILL if fault == "killed" else signal.SIGTERM)
+            os.kill(pid, signal.SIGKILL)
             wait_until(lambda: (stats := heir.stats()) and stats.keeper_pid != pid)
         if fault != "gone":
-            wait_until(lambda: heir.set("again", b"value"))  # so it listens
+            await_listening(cluster, open_cache, 1)
     counts = cluster.json("host", "drain", 0, "--wait", "3m")["cache"]
     lost = 0 if fault == "restarted" else 1
     assert (counts["passed_on"], counts["dropped_out_of_reach"], sum(counts.values())) == (3 - lost, lost, 3)
 
 
-@pytest.mark.xfail(
-    reason="the next keeper does not know which values it has inherited", raises=AssertionError
-)
 def test_what_an_heir_loses_after_its_keepers_restart_does_not_count_as_passed_on(configure, open_cache):
     cluster = start_members(configure)
     with drain_held_after_one_value(cluster, open_cache) as (_, heir):
-        restart_keeper(cluster, heir)
+        restart_full_heir(cluster, heir)
         cluster.tenure("fence", 1)
-        wait_until(lambda: heir.stats().values == 0)
-        wait_until(lambda: heir.set("again", b"value"))
+        await_loss(cluster, 1)
+        await_listening(cluster, open_cache, 1)
     assert cluster.json("host", "drain", 0, "--wait", "3m")["cache"]["passed_on"] == 2
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="a lost value looks like a deleted one", raises=pytest.fail.Exception)
 def test_a_drain_counts_the_values_that_a_fence_takes_from_it(configure, open_cache):
     cluster = start_members(configure)
     with drain_held_after_one_value(cluster, open_cache) as (leaver, _):
         cluster.tenure("fence", 0)
         wait_until(lambda: leaver.stats().values == 0)
     counts = cluster.json("host", "drain", 0)["cache"] or {}
-    if sum(counts.values()) != 3:
-        pytest.fail(f"it says {counts}")
+    assert sum(counts.values()) == 3
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="a deleted value looks like a lost one", raises=pytest.fail.Exception)
 def test_a_value_that_is_deleted_while_its_device_is_away_does_not_count_as_dropped(configure, open_cache):
     cluster = start_members(configure, hosts=2, devices=2)
     leaver, heir = (open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS) for head in range(2))
@@ -312,8 +326,7 @@ def test_a_value_that_is_deleted_while_its_device_is_away_does_not_count_as_drop
     wait_until(lambda: leaver.stats().values == 0)
     cluster.devices[1].start()
     counts = cluster.json("host", "drain", 0)["cache"]
-    if counts["dropped_out_of_reach"]:
-        pytest.fail(f"it says {counts}")
+    assert not counts["dropped_out_of_reach"]
 
 
 def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
@@ -326,7 +339,7 @@ def test_a_keeper_that_restarts_in_its_drain_counts_on(configure, open_cache):
 
 def test_a_keeper_reports_an_inherited_drain_before_it_releases_a_block(configure, open_cache):
     def is_the_report(link, frame):
-        if frame[4] == OPS["store"] and frame.endswith(struct.pack("<2I24x", 1, 1)):
+        if frame[4] == OPS["store"] and frame.endswith(struct.pack("<2I12xI8x", 1, 1, 3)):
             tap.conditions = [("no requests", "worker", 0, None)]  # so nothing follows on another link
         return bool(tap.conditions)
 
@@ -345,16 +358,13 @@ def test_a_keeper_reports_an_inherited_drain_before_it_releases_a_block(configur
 
 
 def test_a_drain_that_is_called_off_before_its_cache_has_counted_fails(configure, open_cache):
-    def asks_for_the_account(link, frame):
-        errand, terms = struct.unpack("<2Q", frame[-16:].rjust(16))
-        return frame[4] == OPS["letter"] and (errand, terms % 4) == (5, 3)
-
     cluster = configure(hosts=2, transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:
         start_sharing(cluster)
         leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
         assert leaver.set("key", VALUE) and heir.set("own", VALUE)
-        tap.traps += [Trap(asks_for_the_account, 0, 0) for _ in range(10)]  # it may dial again
+        for _ in range(10):  # it may dial again
+            trap_manifest(tap)
         argv = [TENURE, "host", "drain", "0", "--wait", "10m", "--dir", cluster.dir]
         drain = subprocess.Popen(argv, stderr=subprocess.PIPE, text=True, env=native_env())
         with drain, contextlib.ExitStack() as stack:

@@ -10,7 +10,7 @@ import tenure
 from faults import dead, paused, when_granted
 from harness import BLOCK, TENURE, native_env, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper
-from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
+from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing, trap_manifest
 from values import KIB, MIB, spawn_user, value_of
 from wiretap import Wiretap
 
@@ -26,13 +26,6 @@ def fill(cache, name, count, size=SIZE):
 
 def missing(cache, values):
     return [key for key, got in zip(values, cache.get_many(values), strict=True) if got != values[key]]
-
-
-def use_all_but_one(cache, values):
-    """Returns those. In a pool with no free block, the coldest is the first room for the others."""
-    used = dict([*values.items()][:-1])
-    assert not missing(cache, used)
-    return used
 
 
 @pytest.fixture
@@ -126,14 +119,13 @@ def test_an_heir_that_has_yet_to_hear_of_its_own_drain_evicts_nothing(configure,
     with contextlib.closing(Wiretap(cluster)) as tap:
         start_sharing(cluster)
         leaver, second, third = (member(cluster, head) for head in range(3))
-        values = fill(second, "own", 8) | fill(third, "first", 1) | fill(leaver, "left", 512, 20 * KIB)
-        stores = [tap.trap("worker", "store", head=head, least=20 * KIB) for head in (1, 2)]
+        values = fill(third, "first", 4, BLOCK)  # so that the first parcel goes to the second
+        values |= fill(second, "own", 8) | fill(leaver, "left", 512, 20 * KIB)
+        manifest = trap_manifest(tap)
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        for store in stores:
-            store.wait()
+        manifest.wait()
         with drained_unawares(cluster, 1):
-            for store in stores:
-                store.let_go()
+            manifest.let_go()
             assert not watch(lambda: second.stats().evictions, 1)
         for head in (1, 0):
             cluster.tenure("host", "drain", head)
@@ -188,7 +180,7 @@ def fill_both_devices(cluster, leaver, private, mover):
 def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(configure, member, open_cache):
     cluster, leaver, heir, silent = start_with_three_members(configure, member)
     values, claim = fill_both_devices(cluster, leaver, open_cache(cluster), heir)
-    with keeper_paused(silent):  # so the leaver makes no way yet
+    with keeper_paused(silent):
         begin_to_drain_host_0(cluster)
         cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
         claim.release()
@@ -199,10 +191,10 @@ def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(config
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="only offers tell a keeper of a host's drain", raises=pytest.fail.Exception)
 def test_it_waits_for_that_room_though_the_offers_pause(configure, member, open_cache):
     cluster, leaver, heir, silent = start_with_three_members(configure, member)
     _, claim = fill_both_devices(cluster, leaver, open_cache(cluster), heir)
+    assert heir.delete("own-0")  # for the block that it is to be given
     with claim, keeper_paused(silent):
         begin_to_drain_host_0(cluster)
         with keeper_paused(leaver):
@@ -212,7 +204,6 @@ def test_it_waits_for_that_room_though_the_offers_pause(configure, member, open_
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="only offers tell a keeper of a host's drain", raises=pytest.fail.Exception)
 def test_a_private_cache_waits_for_that_room_too(configure, member, open_cache):
     cluster = start_members(configure, devices=2, size="64MiB")
     leaver, private, silent = member(cluster, 0), open_cache(cluster, 1), member(cluster, 2)
@@ -237,13 +228,13 @@ def test_inherited_values_make_room_for_hotter_ones_on_a_drained_device(configur
     filler = when_granted(worker.claim, 8)
     fill(leaver, "cold", 4, BLOCK)
     hot = fill(heir, "hot", 4, BLOCK)
-    with keeper_paused(silent):  # so the leaver makes no way, and repeats its offers
+    with keeper_paused(silent):
         begin_to_drain_host_0(cluster)
         cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
-        wait_until(lambda: "moving 4 of 4 blocks" in (cluster.runtime / "host-1.cache.log").read_text())
+        wait_until(lambda: "blocks off a device" in (cluster.runtime / "host-1.cache.log").read_text())
         assert not missing(heir, hot)
         room.release()
-        wait_until(lambda: heir.stats().values == 8)
+        wait_until(lambda: cluster.status()["devices"][0]["free"] == 0)  # for either, as they come
     filler.release()
     cluster.tenure("device", "drain", 1)
     assert not missing(heir, hot)
@@ -251,17 +242,16 @@ def test_inherited_values_make_room_for_hotter_ones_on_a_drained_device(configur
 
 
 @pytest.mark.parametrize("private_blocks", [0, 2])
-def test_a_host_that_has_filled_the_pool_makes_way_for_its_values(
+def test_a_host_that_has_filled_the_pool_passes_all_its_values_on(
     configure, member, open_cache, private_blocks
 ):
     cluster = start_members(configure, hosts=2, size="64MiB")
     leaver, heir = member(cluster, 0), member(cluster, 1)
     fill(open_cache(cluster), "private", private_blocks, BLOCK)
     values = fill(leaver, "key", 32 - private_blocks, BLOCK)
-    kept = values if private_blocks else use_all_but_one(leaver, values)
     counts = cluster.json("host", "drain", 0)["cache"]
-    assert not missing(heir, kept)
-    assert (counts["passed_on"], counts["dropped_without_room"]) == (len(kept), len(values) - len(kept))
+    assert not missing(heir, values)
+    assert (counts["passed_on"], counts["dropped_without_room"]) == (len(values), 0)
 
 
 def test_a_set_that_fails_in_a_drain_leaves_the_value_that_it_repeats(configure, member):
@@ -281,11 +271,9 @@ def test_a_get_that_is_under_way_outlasts_its_holders_drain(configure, member, t
     cluster = start_members(configure, hosts=2)
     values, heir = fill(member(cluster, 0), "key", 1, 32 * MIB), member(cluster, 1)
     get = HeldGet(spawn_member(cluster, 1, WAITS_FOR_HOLDERS), tmp_path / "buffer", "key-0", 32 * MIB)
-    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-    wait_until(lambda: heir.stats().values == 1)
-    assert cluster.tenure("host", "drain", 0, "--wait", "1s", check=False).returncode == 1
-    assert get.finish() == 32 * MIB and get.arrived() == values["key-0"]
     cluster.tenure("host", "drain", 0)
+    assert heir.stats().values == 1
+    assert get.finish() == 32 * MIB and get.arrived() == values["key-0"]
 
 
 def test_a_drain_can_be_called_off_while_a_device_is_down(configure, member, open_cache):
@@ -312,7 +300,8 @@ def test_an_heir_evicts_nothing_for_a_value_that_another_host_has_cleared(config
     time.sleep(3)  # so that their ages differ by more than any letter takes
     fill(member(cluster, 0), "cleared", 1, BLOCK)
     assert member(cluster, 1).clear()
-    assert not any(cluster.json("host", "drain", 0)["cache"].values()) and not missing(heir, values)
+    counts = cluster.json("host", "drain", 0)["cache"] or {}  # none, if the keeper has freed its block by now
+    assert not any(counts.values()) and not missing(heir, values)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -329,20 +318,19 @@ def test_an_inherited_value_that_is_cleared_is_not_passed_on_again(configure, me
     assert cluster.json("host", "drain", 1)["cache"]["passed_on"] == 2 and not missing(first, values)
 
 
-def test_a_drains_second_copies_cost_a_third_host_nothing(configure, member, open_cache):
+def test_a_full_pools_drain_costs_a_third_host_nothing(configure, member, open_cache):
     cluster = start_members(configure, size="64MiB")
     leaver, bystander, heir = member(cluster, 0), open_cache(cluster, 1), member(cluster, 2)
     left, values = fill(leaver, "left", 6, BLOCK), fill(bystander, "own", 26, BLOCK)
-    left = use_all_but_one(leaver, left)
     cluster.tenure("host", "drain", 0)
     assert not missing(bystander, values) and not missing(heir, left)
 
 
-def test_a_full_pools_drain_makes_way_beside_a_drained_device_that_is_off(configure, member):
+def test_a_full_pools_drain_goes_on_beside_a_drained_device_that_is_off(configure, member):
     cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
     cluster.tenure("device", "drain", 1)
     leaver, heir = member(cluster, 0), member(cluster, 1)
-    values = use_all_but_one(leaver, fill(leaver, "key", 8, BLOCK))
+    values = fill(leaver, "key", 8, BLOCK)
     with dead(cluster.devices[1]):
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
         wait_until(lambda: "other hosts took" in log_of(cluster))
@@ -400,30 +388,29 @@ def test_a_hosts_drain_ends_once_a_dead_device_is_removed(configure, member):
 
 
 @pytest.mark.parametrize("then", ["the heir restarts", "the heir is drained", "it is called off"])
-def test_a_full_pools_drain_keeps_its_values_on_a_device_throughout(configure, member, then):
+def test_a_full_pools_drain_keeps_its_values_on_a_device_throughout(configure, member, open_cache, then):
     cluster = configure(hosts=3, size="24MiB", transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:
         start_sharing(cluster)
         leaver, heir = member(cluster, 0), member(cluster, 1)
-        values = use_all_but_one(leaver, fill(leaver, "key", 4, BLOCK))
+        values = fill(leaver, "key", 4, BLOCK)
         with cluster.connect(2).claim(8, wait=True, timeout=30):
-            store = tap.trap("worker", "store", head=1, least=20 * KIB)
+            manifest = trap_manifest(tap)
             cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-            store.wait()
-            assert not missing(leaver, values) and leaver.stats().evictions == 1
+            manifest.wait()
+            assert cluster.status()["free"] == 0 and leaver.stats().evictions == 0
         if then == "it is called off":
             cluster.tenure("quota", 0, "none")
-            wait_until(lambda: leaver.set("probe", b"value"))
+            wait_until(lambda: open_cache(cluster).set("probe", b"value"))
         elif then == "the heir restarts":
             restart_keeper(cluster, heir)
         else:
-            fill(latecomer := member(cluster, 2), "own", 1)
-            wait_until(lambda: latecomer.stats().values > 1)
+            fill(member(cluster, 2), "own", 1)
             cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
-        store.let_go()
+        manifest.let_go()
         for head in {"it is called off": [], "the heir restarts": [0], "the heir is drained": [1, 0]}[then]:
             cluster.tenure("host", "drain", head)
-        assert not missing(leaver, values) and leaver.stats().evictions == 1
+        assert not missing(leaver, values) and leaver.stats().evictions == 0
 
 
 @pytest.mark.long
@@ -445,17 +432,17 @@ def test_the_hot_values_stay_though_another_host_takes_the_blocks_that_a_drain_f
         assert len(missing(heir, hot)) <= 3  # the heir may be asked for some of its first blocks
 
 
-def test_a_full_pools_drain_drops_no_more_while_its_releases_are_held_up(configure, member):
+def test_a_full_pools_drain_drops_nothing_while_its_gives_are_held_up(configure, member):
     cluster = configure(hosts=2, size="64MiB", transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:
         start_sharing(cluster)
         leaver, heir = member(cluster, 0), member(cluster, 1)
-        kept = use_all_but_one(leaver, fill(leaver, "key", 32, BLOCK))
-        store = tap.trap("worker", "store", head=1, least=20 * KIB)
+        kept = fill(leaver, "key", 32, BLOCK)
+        manifest = trap_manifest(tap)
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-        store.wait()
+        manifest.wait()
         with tap.condition("no requests", "worker", head=0, purpose=0):
-            store.let_go()
+            manifest.let_go()
             time.sleep(5)
         cluster.tenure("host", "drain", 0, "--wait", "120s")
         wait_until(lambda: not missing(heir, kept))

@@ -10,7 +10,6 @@ import pytest
 
 from harness import BUILD, TENURE, run, wait_until
 from keepers import index_of
-from releases import PREVIOUS, build
 
 PR_SET_CHILD_SUBREAPER = 36
 
@@ -45,14 +44,6 @@ result = os.getpid()
 """)
     keeper = open_cache(one_cluster).stats().keeper_pid
     assert f"PPid:\t{pid}\n" not in Path(f"/proc/{keeper}/status").read_text()
-
-
-@pytest.mark.release_only
-@pytest.mark.timeout(1800)  # it may have to build that release
-def test_the_user_starts_a_keeper_beside_an_agent_of_the_last_release(configure, open_cache):
-    cluster = configure(hosts=1)
-    cluster.agents[0].argv[0] = build(PREVIOUS) / "bin" / "tenure"
-    assert open_cache(cluster.start()).set("key", b"value")
 
 
 @pytest.mark.release_only  # sanitizers need more address space

@@ -1,19 +1,20 @@
-"""Membership of the pool-wide cache is a host's and not its head's, and no old file brings it back."""
+"""Membership of the pool-wide cache is a host's and not its head's. Commands change it, and files seed it."""
 
+import ast
 import json
 import os
 import re
 import shutil
-import time
 
 import pytest
 
 import tenure
 from fixtures import PATIENT
 from harness import TENURE, run, wait_until, watch
-from monitoring import problems
-from releases import PREVIOUS, build
+from monitoring import has_problems, problems
+from releases import PREVIOUS, build, programs_of
 from tenure.cache import Cache
+from values import program
 
 
 def shared_cache(rack, name, head):
@@ -89,7 +90,20 @@ def wait_saved(rack, machine, name, member):
     wait_until(is_saved)
 
 
+OPENS = """
+import tenure
+try:
+    print(Cache(sys.argv[1], int(sys.argv[2]), shared=True, timeout=100).set("probe", b"value"))
+except tenure.Unavailable as error:
+    assert "no member" in str(error)
+    print(None)
+"""
+
+
 def opens(rack, head):
+    if str(TENURE) not in map(str, rack.daemons["d0"].argv):
+        with program(OPENS, rack.top / f"h{head}", str(head), release=PREVIOUS) as user:
+            return ast.literal_eval(user.stdout.readline())
     try:
         with Cache(rack.top / f"h{head}", head, shared=True, timeout=10 * PATIENT) as cache:
             return cache.set("probe", b"value")
@@ -98,55 +112,142 @@ def opens(rack, head):
         return None
 
 
+def wait_member(rack, member):
+    """Of h1, while h0 is one."""
+    wait_until(lambda: opens(rack, 0))
+    wait_until(lambda: opens(rack, 1) is (True if member else None))
+
+
+def command(rack, verb, host="h1"):
+    return rack.tenure("host", verb, host, "--timeout", "60s").stdout
+
+
+def start_keepers(rack):
+    for head in 0, 1:
+        rack.run(f"h{head}-keeper", "cache", "--head", head, at=f"h{head}")
+        wait_until(lambda: "serving head" in rack.daemons[f"h{head}-keeper"].said())  # noqa: B023
+
+
+def set_up_afresh(rack, name):
+    """From its copy under machines/, with a new disk and new memory."""
+    rack.power_off(name)
+    shutil.rmtree(rack.top / name)
+    rack.install(name)
+    (rack.top / name / "cluster.toml").touch()
+    rack.start(name)
+
+
 @pytest.fixture
 def pair(start_rack):
     rack = start_rack(hosts=2, managers=1)
     admit(rack, "01")
-    wait_saved(rack, "d0", "members.json", True)
-    for head in 0, 1:
-        shared_cache(rack, f"h{head}", head).close()
+    wait_saved(rack, "m0", "policy.json", True)
+    start_keepers(rack)
     return rack
 
 
-@pytest.mark.parametrize("stopped", [False, True], ids=["running", "stopped"])
-def test_a_replacement_with_an_old_file_admits_no_former_member(pair, stopped):
-    if stopped:
+def test_commands_begin_and_end_a_membership_with_no_file_edited(start_rack):
+    rack = start_rack(hosts=2, devices=2, managers=3)
+    start_keepers(rack)
+    assert "h0 (head 0) is a member" in command(rack, "share", "h0")
+    for verb in "share", "share", "unshare", "unshare", "share":
+        command(rack, verb)
+        wait_member(rack, verb == "share")
+        assert [host["share_cache"] for host in rack.status()["hosts"]] == [True, verb == "share"]
+        assert rack.tenure("status").stdout.count("shares its cache") == 1 + (verb == "share")
+    has_problems(rack)
+
+
+def test_a_host_reads_nothing_once_unshare_has_returned(pair):
+    with shared_by(pair, 0) as member, shared_by(pair, 1) as leaver:
+        wait_until(lambda: member.set("page", b"for members") and leaver.get("page"))
+        command(pair, "unshare")
+        assert leaver.get("page") is None
+    has_problems(pair)  # though every file says `true`
+
+
+def shared_by(rack, head):
+    return Cache(rack.top / f"h{head}", head, shared=True, timeout=PATIENT)
+
+
+def test_with_no_manager_an_end_binds_at_once_and_nobody_is_let_in(pair):
+    pair.daemons["m0"].stop()
+    for verb in "unshare", "share":
+        assert "not complete" in pair.tenure("host", verb, "h1", "--timeout", "2s", check=False).stderr
+        assert not opens(pair, 1)
+
+
+def test_a_folder_that_has_a_heads_former_host_cannot_share_it(start_rack):
+    rack = start_rack(hosts=2)
+    rack.back_up()
+    rack.tenure("host", "remove", "h1")
+    rack.restore()
+    assert "has left the pool" in rack.tenure("host", "share", "h1", check=False).stderr
+
+
+def test_a_new_host_is_no_member_once_the_operator_has_left_one_out(pair):
+    command(pair, "unshare")
+    assert "it is a member" not in pair.tenure("host", "add", "h2").stdout
+    assert (pair.admin / "cluster.toml").read_text().count("share_cache") == 2
+
+
+@pytest.mark.parametrize("end", ["command", "running", "stopped"])
+def test_a_replacement_with_an_old_file_admits_no_former_member(pair, end):
+    if end == "stopped":
         pair.power_off("d0")
-    edit(pair, False, "d0")
-    if stopped:
+    command(pair, "unshare") if end == "command" else edit(pair, False, "d0")
+    if end == "stopped":
         pair.start("d0")
     wait_saved(pair, "m0", "policy.json", False)
     pair.power_off("m0")
-    pair.power_off("d0")
-    shutil.rmtree(pair.top / "d0")
-    pair.install("d0")
-    (pair.top / "d0/cluster.toml").touch()
-    pair.start("d0")
+    set_up_afresh(pair, "d0")
     pair.start("m0")
     pair.wait_live(0, 1)
     wait_until(lambda: opens(pair, 0))
     assert not opens(pair, 1)
-    wait_until(lambda: opens(pair, 1) is None)
+    wait_member(pair, False)
 
-    wait_saved(pair, "d0", "members.json", True)
-    edit(pair, True, "d0")
-    wait_until(lambda: ("config-differs", "Host h1") in problems(pair))
-    edit(pair, False, "d0")
-    wait_saved(pair, "d0", "members.json", False)
-    pair.power_off("d0")
-    edit(pair, True, "d0")
-    pair.start("d0")
-    pair.wait_live(0, 1)
-    wait_until(lambda: opens(pair, 1))
+    edit(pair, True, "d0", "m0")
+    if end != "command":
+        wait_until(lambda: ("config-differs", "Host h1") in problems(pair))
+    command(pair, "share")
+    wait_member(pair, True)
+    has_problems(pair)
 
 
 def test_the_end_of_a_membership_reaches_a_device_that_keeps_its_old_file(pair):
-    edit(pair, True, "m0")
-    wait_saved(pair, "m0", "members.json", True)
     edit(pair, False, "m0")
-    wait_until(lambda: opens(pair, 1) is None)
-    edit(pair, True, "m0")
-    wait_until(lambda: opens(pair, 1))
+    wait_member(pair, False)
+    command(pair, "share")
+    wait_member(pair, True)
+    command(pair, "unshare")  # a second end, while the manager's file still has the first
+    wait_member(pair, False)
+
+
+@pytest.mark.parametrize(
+    ("machine", "problem"),
+    [
+        ("admin", ("config-differs", "Host h1")),
+        ("d0", ("config-differs", "Device 0")),
+        ("m0", ("not-ready", "Manager 0")),
+    ],
+)
+def test_health_fails_where_a_file_says_false_of_a_member(pair, machine, problem):
+    command(pair, "share")
+    file = pair.top / machine / "cluster.toml"
+    text = (pair.admin / "cluster.toml").read_text()
+    file.write_text(text.replace("head = 1\nshare_cache = true", "head = 1\nshare_cache = false"))
+    has_problems(pair, problem)
+    assert "tenure host unshare" in pair.tenure("health", check=False).stdout
+    wait_member(pair, True)
+    command(pair, "unshare")
+    has_problems(pair)
+
+
+def test_health_fails_where_a_seeded_members_line_was_only_deleted(pair):
+    file = pair.admin / "cluster.toml"
+    file.write_text(file.read_text().replace("head = 1\nshare_cache = true", "head = 1"))
+    has_problems(pair, ("config-differs", "Host h1"))
 
 
 HANGING_SYNCS = """
@@ -169,99 +270,26 @@ def test_a_device_follows_its_file_while_its_disk_hangs(pair, tmp_path):
     hung.touch()
     edit(pair, False, "d0")
     wait_saved(pair, "m0", "policy.json", False)
-    edit(pair, True, "d0")
-    wait_saved(pair, "m0", "policy.json", True)
-    edit(pair, False, "d0")
     wait_until(lambda: opens(pair, 1) is None)
     hung.unlink()
-    wait_saved(pair, "d0", "members.json", False)
 
 
-def test_an_end_binds_though_the_manager_that_gets_it_never_knew_the_host(pair):
-    text = (pair.admin / "cluster.toml").read_text()
-    edit(pair, True, "m0")
-    wait_saved(pair, "m0", "members.json", True)
-    (pair.top / "m0/cluster.toml").write_text(text[: text.rindex("[[host]]")])
-    (saved,) = (pair.top / "m0").rglob("members.json")
-    wait_until(lambda: len(json.loads(saved.read_text())["members"]) == 1)
-    edit(pair, False, "m0")
-    wait_until(lambda: opens(pair, 1) is None)
-
-
-def test_a_second_end_binds_though_the_manager_that_gets_it_still_has_the_first(pair):
-    edit(pair, False, "m0", "d0")
-    for machine in "m0", "d0":
-        wait_saved(pair, machine, "members.json", False)
-    edit(pair, True, "d0")
-    wait_saved(pair, "m0", "policy.json", True)
-    edit(pair, False)
-    replace(pair.top / "m0/cluster.toml", (pair.admin / "cluster.toml").read_text())
-    wait_until(lambda: opens(pair, 1) is None)
-
-
-def replace(file, text):
-    file.with_name("next").write_text(text)
-    file.with_name("next").replace(file)
-
-
-def test_under_up_an_end_is_undone_by_putting_the_earlier_file_back(configure):
+def test_under_up_a_command_undoes_the_end_that_an_edit_made(configure):
     cluster = configure(hosts=1)
     cluster.set_config("host", 0, share_cache=True)
     cluster.up()
     file = cluster.dir / "cluster.toml"
-
-    def wait_followed(member):
-        def said():
-            return [json.loads(f.read_text())["members"][0] for f in cluster.dir.rglob("members.json")]
-
-        daemons = len(cluster.devices) + len(cluster.managers)
-        wait_until(lambda: [entry["share_cache"] for entry in said()] == [member] * daemons)
-        return said()
-
-    wait_followed(True)
     earlier = shutil.copy2(file, cluster.dir / "earlier")
-    replace(file, file.read_text().replace("share_cache = true", "share_cache = false"))
-    assert all(entry["edited"] for entry in wait_followed(False))
+    file.write_text(file.read_text().replace("share_cache = true", "share_cache = false"))
+    wait_until(lambda: '"share_cache": false' in (cluster.dir / "manager-0/policy.json").read_text())
     earlier.replace(file)
-    wait_followed(True)
+    has_problems(cluster, ("config-differs", "Host host-0"))
+    cluster.tenure("host", "share", 0, "--timeout", "60s")
+    has_problems(cluster)
     with Cache(cluster.dir, 0, shared=True, timeout=10 * PATIENT) as cache:
         assert cache.set("probe", b"value")
 
 
-@pytest.mark.release_only
-@pytest.mark.parametrize("readmitted", [True, False], ids=["readmitted", "set up from an old file"])
-def test_a_devices_upgrade_lets_a_former_member_stay_only_if_it_was_let_in_again(start_rack, readmitted):
-    rack = start_rack(hosts=2, managers=1)
-    if run("stat", "--format=%W", rack.top).stdout.strip() == "0":
-        pytest.skip("this file system does not say when a file was made")
-    admit(rack, "01")
-    edit(rack, True, "m0")
-    wait_saved(rack, "m0", "members.json", True)
-    rack.power_off("d0")
-    edit(rack, False, "m0")
-    wait_saved(rack, "m0", "policy.json", False)
-    shutil.rmtree(rack.top / "d0")
-    rack.install("d0")
-    if readmitted:
-        edit(rack, False, "d0")
-    (rack.top / "d0/cluster.toml").touch()
-    device = rack.daemons["d0"]
-    device.argv[0] = build(PREVIOUS) / "bin" / "tenure"
-    device.start()
-    wait_until(lambda: [d["state"] for d in rack.status().get("devices", [])] == ["serving"])
-    if readmitted:
-        edit(rack, True, "d0")
-        os.utime(rack.top / "d0/cluster.toml", (time.time(),) * 2)  # the kernel's own stamps are coarse
-
-    device.argv[0] = TENURE
-    device.restart()
-    wait_saved(rack, "d0", "members.json", True)
-    rack.wait_live(0, 1)
-    wait_until(lambda: opens(rack, 0))
-    wait_until(lambda: opens(rack, 1) is (True if readmitted else None))
-
-
-@pytest.mark.xfail(reason="the copy looks like the edit that readmits it", raises=AssertionError)
 def test_an_old_file_that_is_copied_over_a_newer_one_readmits_nobody(pair):
     old = shutil.copy2(pair.top / "d0/cluster.toml", pair.top / "old.toml")
     edit(pair, False, "d0")
@@ -271,20 +299,84 @@ def test_an_old_file_that_is_copied_over_a_newer_one_readmits_nobody(pair):
     assert not watch(lambda: opens(pair, 1), 120)
 
 
+def test_a_files_time_does_not_weaken_its_false(pair):
+    edit(pair, False)
+    os.utime(pair.admin / "cluster.toml", (1, 1))
+    shutil.copy2(pair.admin / "cluster.toml", pair.top / "d0")
+    wait_member(pair, False)
+
+
+@pytest.fixture
+def old_pair(start_rack):
+    """Its daemons are of the previous release, and an edit there has made both hosts members."""
+    with programs_of(build(PREVIOUS)), pytest.MonkeyPatch.context() as old:
+        old.setattr("racks.TENURE", build(PREVIOUS) / "bin" / "tenure")
+        rack = start_rack(hosts=2, managers=1)
+        admit(rack, "01")
+        start_keepers(rack)
+    edit(rack, True, "m0")
+    for machine in "d0", "m0":
+        wait_saved(rack, machine, "members.json", True)
+    return rack
+
+
+def upgrade(rack, *names):
+    """The keepers follow the device, since the two releases share no cache."""
+    for name in names + ("h0-keeper", "h1-keeper") * ("d0" in names):
+        daemon = rack.daemons[name]
+        daemon.kill()
+        daemon.argv[0] = str(TENURE)
+        daemon.start()
+    rack.wait_live(0, 1)
+
+
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="no machine's last file says `false` any more", raises=pytest.fail.Exception)
-def test_true_readmits_a_host_after_the_one_machine_that_had_its_end_is_replaced(pair):
-    edit(pair, True, "m0")
-    wait_saved(pair, "m0", "members.json", True)
-    edit(pair, False, "d0")
-    wait_saved(pair, "m0", "policy.json", False)
-    pair.power_off("d0")
-    shutil.rmtree(pair.top / "d0")
-    pair.install("d0")
-    pair.start("d0")
-    pair.wait_live(0, 1)
-    wait_saved(pair, "d0", "members.json", True)
-    wait_until(lambda: opens(pair, 1) is None)
-    edit(pair, True, "d0", "m0")
-    if not watch(lambda: opens(pair, 1), 10):
-        pytest.fail("the host stays out")
+@pytest.mark.parametrize("order", [("m0", "d0"), ("d0", "m0")], ids="-".join)
+@pytest.mark.parametrize("readmitted", [True, False], ids=["readmitted", "ended"])
+def test_memberships_and_ends_survive_the_upgrade_beside_stale_files(old_pair, order, readmitted):
+    edit(old_pair, False, "m0")  # the device's file stays at `true`
+    wait_saved(old_pair, "m0", "members.json", False)
+    if readmitted:  # or the manager's at `false`
+        edit(old_pair, False, "d0")
+        wait_saved(old_pair, "d0", "members.json", False)
+        edit(old_pair, True, "d0")
+    wait_saved(old_pair, "m0", "policy.json", readmitted)
+    for name in order:
+        upgrade(old_pair, name)
+        wait_member(old_pair, readmitted)
+    assert not watch(lambda: bool(opens(old_pair, 1)) != readmitted, 3)
+    if readmitted:
+        edit(old_pair, False, "d0")
+        wait_member(old_pair, False)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("machine", ["d0", "m0"])
+def test_an_end_that_only_members_json_has_survives_the_upgrade(old_pair, machine):
+    other = "m0" if machine == "d0" else "d0"
+    old_pair.power_off(other)
+    file = old_pair.top / machine / "cluster.toml"
+    file.write_text(file.read_text().replace("head = 1\nshare_cache = true", "head = 1"))
+    wait_saved(old_pair, machine, "members.json", False)
+    old_pair.power_off(machine)
+    for policy in (old_pair.top / "m0").rglob("policy.json"):
+        policy.unlink()
+    upgrade(old_pair, "d0", "m0")
+    wait_saved(old_pair, "m0", "policy.json", False)
+    wait_member(old_pair, False)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("upgraded", ["d0", "m0"])
+def test_commands_bind_a_half_upgraded_pool_and_its_old_manager_saves_them(old_pair, upgraded):
+    upgrade(old_pair, upgraded)
+    command(old_pair, "unshare")
+    wait_member(old_pair, False)
+    for member in False, True:  # which the previous release would take for a readmission
+        edit(old_pair, member, "d0", "m0")
+        wait_saved(old_pair, "m0" if upgraded == "d0" else "d0", "members.json", member)
+    set_up_afresh(old_pair, "d0")
+    old_pair.wait_live(0, 1)
+    wait_member(old_pair, False)
+    assert ("Until device 0 is upgraded" in command(old_pair, "share")) == (upgraded != "d0")
+    wait_member(old_pair, True)

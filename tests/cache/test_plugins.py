@@ -503,13 +503,13 @@ def test_vllm_loses_the_tail_first_though_its_scheduler_never_touches(make_tier,
 @pytest.fixture
 def groups(monkeypatch):
     """Each batch's group, and the one before it, numbered as they appear."""
-    seen, numbers, set_many = [], {b"": 0}, Cache.set_many
+    seen, numbers, set_pages = [], {b"": 0}, Cache._set_pages
 
-    def note(cache, items, group, after):
+    def note(cache, keys, pages, before, group, after):
         seen.append(tuple(numbers.setdefault(name, len(numbers)) for name in (group, after)))
-        return set_many(cache, items, group=group, after=after)
+        return set_pages(cache, keys, pages, before, group, after)
 
-    monkeypatch.setattr(Cache, "set_many", note)
+    monkeypatch.setattr(Cache, "_set_pages", note)
     return seen
 
 
@@ -692,6 +692,40 @@ def test_vllm_shares_no_chunk_between_servers_that_compute_other_kv(make_tier):
         assert server(**changes).lookup(b"a") == "miss"
 
 
+@pytest.mark.parametrize("sign", ["reset", "version"])
+def test_vllm_shares_no_chunk_across_an_update_of_its_weights(make_tier, sign):
+    chunks = np.array([[1] * 9, [2] * 9, [0] * 9], np.int8)
+
+    class EngineCore:
+        def __init__(self):
+            self.version = "default"
+            self.tier = make_tier(chunks)
+
+        def get_weight_version(self):
+            return self.version
+
+        def reset_cache(self):
+            self.tier.drain_jobs()
+
+        def update_weights(self):
+            if sign == "reset":
+                self.reset_cache()
+            else:
+                self.version = "1"
+
+    updated, other_run, unchanged = (EngineCore() for _ in range(3))
+    updated.tier.submit_store(SimpleNamespace(job_id=1, keys=[b"old"], chunk_ids=[0]))  # still under way
+    updated.update_weights()
+    other_run.update_weights()
+    assert wait_until(updated.tier.get_finished_jobs)[0].success
+    assert updated.tier.lookup(b"old") == "miss"
+    assert run_job(updated.tier, False, {b"old": 1, b"new": 1}).success
+    assert [each.tier.lookup(b"new") for each in (updated, other_run, unchanged)] == ["hit", "miss", "miss"]
+    for engine, first_byte in [(unchanged, 1), (updated, 2)]:
+        assert run_job(engine.tier, True, {b"old": 2}).success
+        assert chunks[2, 0] == first_byte
+
+
 @pytest.mark.parametrize("source", ["runtime_context.get_server_args", "server_args.get_global_server_args"])
 def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storage, monkeypatch, source):
     def server(**arguments):
@@ -765,7 +799,7 @@ def test_vllm_fills_every_chunk_of_a_load_that_repeats_a_key(make_tier):
 
 def test_vllm_calls_no_key_loaded_if_one_of_its_chunks_was_not(make_tier, monkeypatch):
     tier = make_tier(np.zeros((3, 100), np.int8))
-    monkeypatch.setattr(Cache, "get_many_into", lambda *_, exact: [100, None, 100])  # evicted meanwhile
+    monkeypatch.setattr(Cache, "_get_pages", lambda *_: [True, False, True])  # evicted meanwhile
     tier.submit_load(
         SimpleNamespace(job_id=1, keys=[b"a", b"a", b"b"], chunk_ids=[0, 1, 2], is_promotion=True)
     )

@@ -42,7 +42,7 @@ def test_a_long_batch_is_gathered_from_several_holders(caches):
     assert caches[2].where_many(values) == [0, 1, 2] * 1000
 
 
-def test_threads_share_long_gets_of_several_holders(caches):
+def test_threads_make_long_gets_of_several_holders(caches):
     values = {f"key-{number}": value_of(number, 643 * KIB) for number in range(48)}
     for head in (0, 2):
         assert all(caches[head].set_many([*values.items()][head // 2 :: 2]))
@@ -63,6 +63,15 @@ def test_a_remote_value_must_fit_its_buffers(caches):
     assert not any(parts[1])
     assert caches[1].get_into("key", parts) == len(value)
     assert b"".join(parts) == value + b"x" * (100 * KIB + 7)
+
+
+def test_a_remote_value_reaches_a_shared_buffer(members, caches):
+    buffer = caches[1].buffer(16 * MIB)
+    for number in range(3):  # the first asks a device on this machine to map it
+        assert caches[0].set("key", value_of(number, len(buffer)))
+        assert caches[1].get_into("key", buffer) == len(buffer)
+        assert bytes(buffer) == value_of(number, len(buffer))
+    members.audit()
 
 
 def test_the_log_has_the_owners_loads_and_names_the_receiver(members, caches):
@@ -148,7 +157,7 @@ def test_only_members_share_and_the_operator_can_change_that_live(one_cluster, o
             return None
 
     open_cache(one_cluster, 0)
-    with pytest.raises(tenure.Unavailable, match=r"head 0 is no member.*share_cache = true"):
+    with pytest.raises(tenure.Unavailable, match=r"head 0 is no member.*tenure host share 0"):
         open_cache(one_cluster, 0, shared=True)
     for head in range(2):
         one_cluster.set_config("host", head, share_cache=True)

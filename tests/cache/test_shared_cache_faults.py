@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -12,6 +11,7 @@ import pytest
 from faults import dead, paused
 from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
 from keepers import index_of, keeper_paused, restart_keeper, stop_keeper
+from releases import restart_as
 from sharing import (
     WAITS_FOR_HOLDERS,
     HeldGet,
@@ -19,7 +19,7 @@ from sharing import (
     spawn_member,
     start_members,
     start_sharing,
-    start_with_a_stale_file,
+    start_with_an_old_device,
 )
 from snapshots import lost_past
 from values import KIB, MIB, value_of
@@ -134,7 +134,7 @@ def test_an_empty_value_does_not_outlive_every_device_that_knew_its_keeper(membe
             with dead(device):
                 device.wipe_memory()
             members.wait_attached()
-            spawn_member(members, 1).kill()  # which passes the epoch on
+            spawn_member(members, 1).kill()
         wait_until(lambda: asker.delete("key") is False)
     shares_again(holder, asker)
     assert (holder.get("key"), asker.get("key")) == (None, None)
@@ -170,7 +170,7 @@ def test_no_value_is_set_on_a_device_that_would_not_send_deletes_to_its_keeper(c
 
 @pytest.mark.parametrize(("device", "private"), [(0, 3), (1, 20)], ids=["with room", "full"])
 def test_sets_go_to_the_device_that_lets_their_keeper_listen(configure, open_cache, device, private):
-    cluster, _ = start_with_a_stale_file(configure, device)
+    cluster = start_with_an_old_device(configure, device)
     open_cache(cluster).set_many((str(number), bytes(BLOCK - 300 * KIB)) for number in range(private))
     holder = open_cache(cluster, shared=True)
     log = index_of(cluster).with_suffix(".log")
@@ -181,7 +181,7 @@ def test_sets_go_to_the_device_that_lets_their_keeper_listen(configure, open_cac
 
 
 def test_a_drain_moves_no_shared_value_to_where_deletes_would_miss_it(configure, open_cache):
-    cluster, file = start_with_a_stale_file(configure, 1)
+    cluster = start_with_an_old_device(configure, 1)
     cluster.tenure("device", "drain", 1)
     holder, asker = (open_cache(cluster, head, shared=True) for head in range(2))
     private = open_cache(cluster)
@@ -191,14 +191,14 @@ def test_a_drain_moves_no_shared_value_to_where_deletes_would_miss_it(configure,
     with keeper_paused(private):
         with dead(cluster.devices[0]):
             cluster.devices[0].wipe_memory()
+        restart_as(TENURE, [cluster.devices[1]])
         wait_until(lambda: asker.delete("key") is False)
-    shutil.copy(cluster.dir / "cluster.toml", file)
     shares_again(holder, asker)
     assert (holder.get("key"), asker.get("key"), private.get("key")) == (None, None, b"value")
 
 
 def test_a_drain_moves_shared_values_to_the_device_that_lets_their_keeper_listen(configure, open_cache):
-    cluster, _ = start_with_a_stale_file(configure, 0, devices=3)
+    cluster = start_with_an_old_device(configure, 0, devices=3)
     holder = open_cache(cluster, shared=True, timeout=WAITS_FOR_HOLDERS)
     assert holder.set("key", b"value")
     cluster.tenure("device", "drain", 1)
@@ -208,13 +208,13 @@ def test_a_drain_moves_shared_values_to_the_device_that_lets_their_keeper_listen
 
 
 def test_a_drain_moves_shared_values_to_a_device_that_has_just_stopped_refusing(configure, open_cache):
-    cluster, file = start_with_a_stale_file(configure, 1)
+    cluster = start_with_an_old_device(configure, 1)
     holder = open_cache(cluster, shared=True, timeout=WAITS_FOR_HOLDERS)
     log = index_of(cluster).with_suffix(".log")
     wait_until(lambda: "device 1 takes no shared values" in log.read_text())
     wait_until(lambda: holder.set("key", b"value"))
     with dead(cluster.devices[1]):
-        shutil.copy(cluster.dir / "cluster.toml", file)
+        cluster.devices[1].argv[0] = str(TENURE)
     cluster.wait_attached()
     cluster.tenure("device", "drain", 0)
     wait_until(lambda: holder.get("key") == b"value")
@@ -243,12 +243,11 @@ def test_a_keeper_takes_over_no_value_that_deletes_would_then_miss(configure, op
         assert not (deleted and open_cache(cluster, shared=True).get("key"))
 
 
-def test_a_former_member_holds_up_deletes_until_its_next_keeper_drops_its_values(members, holder, asker):
+def test_a_former_member_holds_up_a_delete_until_its_keeper_has_dropped_its_values(members, holder, asker):
     assert holder.set("key", b"value")
     with first_host_no_member(members):
         wait_until(lambda: holder.get("key") is None)
         assert asker.delete("key") is None
-        restart_keeper(members, holder)
         wait_until(lambda: asker.delete("key") is False)
     shares_again(holder, asker)
     assert (holder.get("key"), asker.get("key")) == (None, None)
@@ -265,7 +264,7 @@ def test_a_paused_holder_misses_and_is_shunned_for_a_while(members, holder, aske
     wait_until(lambda: asker.get("key") == b"value")
 
 
-def test_hints_and_epochs_outlive_a_restart_of_every_device(members, holder, asker):
+def test_hints_outlive_a_restart_of_every_device(members, holder, asker):
     values = {f"key-{number}": value_of(number, 100 * KIB) for number in range(64)}
     assert all(holder.set_many(values))
     restart_devices(members, holder)
@@ -277,6 +276,20 @@ def test_an_idle_users_first_call_after_a_devices_restart_works(members, holder,
     assert holder.set("key", b"value") and asker.set("key", b"value")  # which leaves a reply unread
     restart_devices(members, holder)
     private = open_cache(members, 1)
+    wait_until(lambda: holder.set("other", b"") and private.set("other", b""))
+    assert asker.set("new", b"value")
+
+
+@pytest.mark.parametrize("devices", [1])
+def test_a_dial_that_an_earlier_call_left_does_not_fail_the_next(members, holder, asker, open_cache):
+    hasty = open_cache(members, 1, shared=True, timeout=0.2)
+    private = open_cache(members, 1)
+    device = members.devices[0]
+    device.restart()
+    wait_until(lambda: holder.set("key", b"") and private.set("key", b""))
+    device.pause()
+    assert hasty.get("key") is None  # which dials, and gets no answer
+    device.restart()
     wait_until(lambda: holder.set("other", b"") and private.set("other", b""))
     assert asker.set("new", b"value")
 
@@ -317,7 +330,6 @@ def test_hints_that_a_stalled_device_missed_are_published_afterwards(members, ho
 
 @pytest.mark.parametrize("lost", [None, 0, 1])
 def test_a_delete_just_after_a_restart_erases_or_says_that_it_could_not(members, holder, asker, lost):
-    """If every device lost its memory, the namespace would be cleared."""
     keys = [f"key-{number}" for number in range(32)]
     assert all(holder.set_many(dict.fromkeys(keys, b"")))
     with keeper_paused(holder):
@@ -371,8 +383,9 @@ def test_a_restore_of_the_only_device_does_not_undo_a_clear(configure, open_cach
     cluster = start_members(configure, hosts=2, size="32MiB")
     holder, clearer = (open_cache(cluster, head, shared=True) for head in range(2))
     assert holder.set("key", b"value")
-    with keeper_paused(holder), lost_past(cluster):  # or its probes would show the restore
+    with contextlib.ExitStack() as stack, lost_past(cluster):
         assert clearer.clear()
+        stack.enter_context(keeper_paused(holder))  # or its probes would show the restore
     cluster.wait_attached()
     wait_until(lambda: clearer.set("after", b"value") and holder.get("after") == b"value")
     assert (holder.get("key"), clearer.get("key")) == (None, None)
@@ -385,8 +398,6 @@ def test_an_idle_namespace_outlives_the_device_that_it_began_on(configure, open_
     cluster.tenure("device", "add", "--size", "1GiB", check=False)
     cluster.device_daemon(1).start()
     wait_until(lambda: cluster.tenure("log", "--device", 1, check=False).returncode == 0)
-    told = ("cas", "clear-epochs")  # a keeper also loads epochs, to hear of clears
-    wait_until(lambda: any((line["op"], line.get("area")) == told for line in cluster.log("--device", 1)))
     cluster.tenure("device", "drain", 0)
     cluster.tenure("device", "remove", 0)
     wait_until(lambda: holder.get("key") == b"value")

@@ -1,4 +1,4 @@
-"""What happens while an heir has a drained host's values in hand, and has yet to store them."""
+"""What happens while an heir has been given a drained host's blocks, and has yet to adopt their values."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ import pytest
 
 from harness import wait_until
 from keepers import keeper_paused
-from sharing import WAITS_FOR_HOLDERS, spawn_member, start_sharing
+from sharing import WAITS_FOR_HOLDERS, spawn_member, start_sharing, trap_frame, trap_manifest
 from values import KIB, MIB, value_of
 from wiretap import OPS, Link, Wiretap
 
@@ -32,17 +32,22 @@ def test_a_deleted_value_does_not_come_back_from_the_heir_of_a_killed_keeper(mem
     cluster.tenure("quota", 2, 0)
     deleters = {"here": heir, "there": other}
     assert all(leaver.set_many(dict.fromkeys(deleters, bytes(SIZE)))) and heir.set("own", b"value")
-    store = tap.trap("worker", "store", head=1, least=SIZE)
+    manifest = trap_manifest(tap)
     cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-    store.wait()
-    keeper = leaver.stats().keeper_pid
-    leaver.close()
-    os.kill(keeper, signal.SIGKILL)
-    cluster.tenure("host", "drain", 0)
-    deleted = [key for key, cache in deleters.items() if cache.delete(key) is not None]
-    store.let_go()
+    manifest.wait()
+    with tap.condition("no requests", "worker", head=1, purpose=0):  # so it cannot accept
+        # Its bid, once it has the 2 values' manifest.
+        has_it = trap_frame(tap, "letter", struct.pack("<Q2I", 16 + 2 * 72, 1, 0), head=1)
+        manifest.let_go()
+        has_it.wait()
+        has_it.let_go()
+        keeper = leaver.stats().keeper_pid
+        leaver.close()
+        os.kill(keeper, signal.SIGKILL)
+        wait_until(lambda: not cluster.host(0)["workers"])
+        deleted = [key for key, cache in deleters.items() if cache.delete(key) is not None]
     wait_until(lambda: other.delete("absent") is False)
-    assert not any(heir.exists_many(deleted))
+    assert heir.exists_many(deleters) == [key not in deleted for key in deleters]
 
 
 def test_a_deleted_value_does_not_come_back_from_a_fenced_heir(members):
@@ -65,16 +70,17 @@ def test_a_deleted_value_does_not_come_back_from_a_fenced_heir(members):
 
 def test_an_heir_that_is_drained_too_loses_none_of_them(members):
     cluster, tap, (leaver, *heirs) = members
-    values = {f"key-{number}": value_of(number, SIZE) for number in range(512)}  # a batch for each heir
+    values = {f"key-{number}": value_of(number, SIZE) for number in range(512)}
     assert all(leaver.set_many(values)) and all(heir.set("own", b"value") for heir in heirs)
-    stores = [tap.trap("worker", "store", head=head, least=SIZE) for head in (1, 2)]
+    assert all(
+        heirs[1].set_many((str(number), bytes(MIB)) for number in range(8))
+    )  # so host 1 is chosen first
+    manifest = trap_manifest(tap)
     cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
-    for store in stores:
-        store.wait()
+    manifest.wait()
     cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
     wait_until(lambda: not heirs[0].set("probe", b"value"))  # so its keeper has heard
-    for store in stores:
-        store.let_go()
+    manifest.let_go()
     for head in (0, 1):
         cluster.tenure("host", "drain", head)
     assert heirs[1].get_many(values) == [*values.values()]
@@ -95,11 +101,11 @@ def test_a_delete_that_a_whole_drain_overtakes_still_erases(members):
 
 
 @pytest.mark.release_only
-def test_a_wrong_size_in_an_offer_takes_no_memory(configure, open_cache, monkeypatch):
+def test_a_wrong_size_in_a_manifest_takes_no_memory(configure, open_cache, monkeypatch):
     forward, offers = Link._forward, []
 
     def garble(link, frame):
-        if frame[4] == OPS["letter"] and frame[32] == 5 and len(frame) > 48:
+        if frame[4] == OPS["letter"] and frame[32:48] == struct.pack("<2Q", 5, 6):
             offers.append(frame := frame[:72] + struct.pack("<Q", 900 * MIB) + frame[80:])
         forward(link, frame)
 

@@ -6,16 +6,19 @@ import hashlib
 import itertools
 import os
 import signal
-import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from faults import dead, paused
 from harness import wait_until, watch
+from keepers import keeper_paused
 from sharing import WAITS_FOR_HOLDERS, first_host_no_member, spawn_member, start_members, start_sharing
 from values import KIB, MIB
 from wiretap import LETTERS, OPS, Link, Wiretap
 
+PREFIX = hashlib.blake2b(b"default", digest_size=16).digest() + bytes(8)  # of a key, as it is hashed
 KEYS = [f"key-{number}" for number in range(32)]
 
 
@@ -113,30 +116,21 @@ def test_values_whose_setter_dies_before_it_can_publish_them_are_found(tapped, o
     wait_until(lambda: hits(asker) == len(KEYS))
 
 
-def keys_of_one_bucket(epoch, count):
+def keys_of_one_bucket(count):
     """By docs/formats/cache-sharing.md."""
-    prefix = hashlib.blake2b(b"default", digest_size=16).digest() + struct.pack("<Q", epoch)
     buckets = collections.defaultdict(bytearray)
     for number in itertools.count():
         key = b"%d" % number
-        bucket = buckets[hashlib.blake2b(prefix + key, digest_size=16).digest()[:2]]
+        bucket = buckets[hashlib.blake2b(PREFIX + key, digest_size=16).digest()[:2]]
         bucket += key + b" "
         if bucket.count(b" ") == count:
             return bytes(bucket).split()
     return None
 
 
-def test_values_that_overflow_their_bucket_are_found(tapped, open_member, monkeypatch):
-    epochs, forward = [], Link._forward
-
-    def note_epoch(link, frame):
-        if link.purpose == LETTERS and frame[4] == OPS["cas"] and len(frame) == 32:
-            epochs.append(int.from_bytes(frame[24:], "little"))
-        forward(link, frame)
-
-    monkeypatch.setattr(Link, "_forward", note_epoch)
+def test_values_that_overflow_their_bucket_are_found(tapped, open_member):
     holder, asker = (open_member(tapped[0], head) for head in range(2))
-    keys = keys_of_one_bucket(epochs[0], 17)
+    keys = keys_of_one_bucket(17)
     assert all(holder.set(key, key) for key in keys)
     while keys:
         assert [asker.get(key) for key in keys] == keys
@@ -243,3 +237,62 @@ def test_the_values_of_a_host_that_is_cut_off_from_one_device_are_found(configur
                 with dead(cluster.devices[1]):
                     asker.exists(key)
                 wait_until(lambda key=key: asker.exists(key))
+
+
+@pytest.mark.parametrize("knows_holder", [True, False])
+def test_values_hit_while_their_hints_come_to_a_device_that_is_in_reach_again(
+    configure, open_cache, monkeypatch, knows_holder
+):
+    def outrace_hints(link, frame, forward=Link._forward):
+        """So each try to publish them fails, and the link still carries asks."""
+        if (link.purpose, link.head, frame[4]) == (LETTERS, 0, OPS["cas"]) and len(frame) > 1024:
+            frame = bytearray(frame)
+            frame[16::24] = b"\xff" * len(frame[16::24])  # a byte of each expected word
+        forward(link, frame)
+
+    def has_listened():
+        return any(
+            (line["op"], line.get("worker")) == ("listen", "cache-keeper")
+            for line in cluster.log("--device", 0, "--head", 0)
+        )
+
+    cluster, keys = configure(hosts=2, devices=2, transport="tcp"), [f"key-{n}" for n in range(512)]
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        asker = open_cache(start_sharing(cluster), 1, WAITS_FOR_HOLDERS, shared=True)
+        with tap.condition("no requests", "worker", 0):
+            holder = open_cache(cluster, 0, shared=True)
+            wait_until(lambda: all(holder.set_many(dict.fromkeys(keys, b"value"))), timeout=120)
+            if knows_holder:  # though its first key's hint belongs on the device that lacks the holder
+                wait_until(lambda: all(map(asker.exists, sorted(keys, key=hint_device))))
+            monkeypatch.setattr(Link, "_forward", outrace_hints)
+        wait_until(has_listened, timeout=120)
+        assert not watch(lambda: not all(map(asker.exists, keys)), 3)
+
+
+def hint_device(key):
+    """Of two, by docs/formats/cache-sharing.md."""
+
+    def mix(bits):
+        for factor in 0xFF51AFD7ED558CCD, 0xC4CEB9FE1A85EC53:
+            bits = (bits ^ bits >> 33) * factor % 2**64
+        return bits ^ bits >> 33
+
+    first = int.from_bytes(hashlib.blake2b(PREFIX + key.encode(), digest_size=16).digest()[:8], "little")
+    return max(range(2), key=lambda device: mix(first + device))
+
+
+def test_values_hit_before_their_keeper_has_told_a_restarted_device_of_them(configure, open_cache):
+    cluster = start_members(configure, hosts=2, devices=2)
+    cluster.tenure("device", "drain", 1)  # so it has only hints
+    holder, reader = (open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS) for head in range(2))
+    assert holder.set("first", b"value") and reader.get("first") == b"value"
+    keys = [f"key-{number}" for number in range(32)]
+    cluster.devices[1].stop()
+    assert all(holder.set_many(dict.fromkeys(keys, b"value")))
+    with ThreadPoolExecutor() as threads:
+        with keeper_paused(holder):
+            cluster.devices[1].start()
+            time.sleep(1)  # in which the reader reaches it again
+            got = threads.map(reader.get, keys)
+            time.sleep(0.5)
+        assert [*got] == [b"value"] * len(keys)

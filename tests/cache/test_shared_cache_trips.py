@@ -1,6 +1,5 @@
 """What a shared get sends, counted on the wire."""
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,21 +82,31 @@ def test_the_first_miss_of_a_new_keepers_user_takes_no_more_trips(tapped, open_c
     assert len(own) == 3 and sum(link in own for link, _ in frames) <= 3 + 2
 
 
-def test_a_remote_hit_adds_one_letter_each_way(tapped, open_cache):
+@pytest.mark.parametrize(("size", "answers"), [(300, 1), (1000, 3), (20_000, 1)])
+def test_a_remote_hit_adds_one_ask_and_its_answers(tapped, open_cache, monkeypatch, size, answers):
+    """Small values come in letters of 96 KiB, and only larger ones are loaded by the asker."""
     cluster, _, sent = tapped
     holder, asker = open_cache(cluster, shared=True, timeout=600), open_asker(cluster, open_cache)
-    values = {key: value_of(key, 1000) for key in KEYS}
+    values = {key: value_of(key, size) for key in KEYS}
     assert all(holder.set_many(values))
-    buffers = [bytearray(1000) for _ in KEYS]
+    buffers = [bytearray(size) for _ in KEYS]
+    data_loads, forward = [], wiretap.Link._forward
+
+    def note_load(link, frame):
+        if (link.role, link.head, frame[4], len(frame)) == ("worker", 1, LOAD, 32) and frame[24] & 3 == 3:
+            data_loads.append(frame)  # its word is a pass
+        forward(link, frame)
+
+    monkeypatch.setattr(wiretap.Link, "_forward", note_load)
     sent.clear()
     assert all(asker.get_many_into(KEYS, buffers)) and buffers == [*values.values()]
     asked = [op for _, head, op in sent if head == 1]
     assert len(asked) <= 3 + 2 + 1 and asked == [LOAD] * (len(asked) - 1) + [LETTER]
-    assert [op for _, head, op in sent if head == 0].count(LETTER) == 1
+    assert [op for _, head, op in sent if head == 0].count(LETTER) == answers
+    assert len(data_loads) == 0 if size <= 1000 else len(data_loads) >= len(KEYS)
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="one core makes one thread")
-def test_a_get_that_threads_share_uses_its_keys_in_order(tapped, open_cache, monkeypatch):
+def test_a_long_get_uses_its_keys_in_order(tapped, open_cache, monkeypatch):
     asks, forward = [], wiretap.Link._forward
 
     def note_keys(link, frame):

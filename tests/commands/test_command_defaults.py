@@ -14,6 +14,7 @@ from harness import TENURE, run
 IDLE = 12  # links and agents have gone to rest by then
 DAEMONS = {"up", "down", "init", "pool", "manager", "agent", "cache"}
 LOOKS = ["health", "status", "check", "who 0", "events", "log", "audit", "quota", "silence", "extent list"]
+LOOKS += ["namespace list"]
 CHANGES = [
     "fence 1",
     "ban 1",
@@ -24,6 +25,7 @@ CHANGES = [
     "extent add --head 0 --tag weights --size 8MiB",
     "extent release --head 0 --tag weights",
     "extent reclaim --head 1",
+    "namespace clear chat",
     "keys rotate",
     "host add extra",
     "host drain extra",

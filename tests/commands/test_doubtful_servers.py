@@ -8,6 +8,7 @@ import pytest
 from faults import dead
 from harness import TENURE, kept_claim, run, wait_until
 from monitoring import address, get, wait_ready
+from releases import PREVIOUS, build
 
 
 def await_state(rack, state):
@@ -53,6 +54,7 @@ def test_an_unnamed_server_is_not_believed(start_rack, configure):
     assert_none_answers(rack, "unnamed", claim.blocks[0])
 
 
+@pytest.mark.release_only
 def test_a_log_that_was_copied_for_a_move_is_not_called_whole(start_rack, configure):
     rack = start_rack()
     with dead(rack.daemons["d0"]):
@@ -60,7 +62,8 @@ def test_a_log_that_was_copied_for_a_move_is_not_called_whole(start_rack, config
     rack.tenure("fence", "h0")
     old = start_spare(rack, configure())
     await_state(rack, "unnamed")
-    rack.tenure("device", "move", 0, "--from", old, "--timeout", "60s")
+    previous = build(PREVIOUS) / "bin/tenure"
+    run(previous, "device", "move", "0", "--from", old, "--timeout", "60s", "--dir", rack.admin)
     await_state(rack, "serving")
     done = rack.tenure("events", "--since", "1h", check=False)
     assert (done.returncode, "last records may be missing" in done.stderr) == (1, True)

@@ -10,7 +10,6 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from test_doubtful_servers import await_state, start_spare
 from test_membership_checks import started
 from test_up_endings import kill_and_await_the_next
 
@@ -91,19 +90,19 @@ def test_a_takeover_that_follows_a_removal_still_restarts_daemons(configure):
 
 
 @pytest.mark.release_only
-def test_a_move_names_each_party_that_it_lacks_and_can_be_run_again(start_rack, configure):
+def test_a_replacement_names_each_party_that_it_lacks_and_can_be_run_again(start_rack, configure):
     rack = start_rack()
-    shutil.copytree(rack.admin, rack.top / "before")
-    move = ["device", "move", 0, "--from", start_spare(rack, configure())]
-    for away, told in ("spare", "start the device's new"), ("d0", "--force"), ("m0", "move is unfinished"):
-        await_state(rack, "unnamed")
-        wait_until(lambda: rack.status(at="before"))
+    address = configure().config["device"][0]["address"].replace("127.0.0.1", "127.0.0.2")
+    rack.tenure("device", "add", "--size", "1GiB", "--address", address)
+    shutil.copy(rack.admin / "cluster.toml", rack.top / "m0")
+    rack.start("d1")
+    for away, told in ("d1", "no other device"), ("d0", "--force"), ("m0", "run the command again"):
+        wait_until(lambda: [each["state"] for each in rack.status()["devices"]] == ["serving"] * 2, 60)
         with dead(rack.daemons[away]):
-            done = rack.tenure(*move, check=False)
+            done = rack.tenure("device", "remove", 0, check=False)
         assert (done.returncode, told in done.stderr) == (1, True), done.stderr
-    rack.tenure(*move, "--timeout", "60s")
-    assert rack.status(at="before")["devices"][0]["state"] == "unnamed"
-    await_state(rack, "serving")
+    wait_until(lambda: rack.tenure("device", "remove", 0, check=False).returncode == 0, 60)
+    assert [each["state"] for each in rack.status()["devices"]] == ["removed", "serving"]
 
 
 class Cutter(Wiretap):

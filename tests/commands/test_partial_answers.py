@@ -357,7 +357,6 @@ def test_a_replaced_machines_records_do_not_get_the_new_name(configure, is_dead)
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="a copy's end is not compared with the removal", raises=pytest.fail.Exception)
 def test_a_time_is_not_whole_by_an_earlier_copy_of_a_removed_devices_log(start_rack):
     rack = start_rack(hosts=2, devices=2)
     rack.wait_live(0, 1)
@@ -367,5 +366,42 @@ def test_a_time_is_not_whole_by_an_earlier_copy_of_a_removed_devices_log(start_r
     wait_until(lambda: time.time() > since + 1)
     rack.tenure("fence", 1)
     rack.tenure("device", "remove", 1)
-    if rack.tenure("events", "--since", f"@{since}", check=False).returncode == 0:
-        pytest.fail("it passes for whole, without the second device's fence")
+    for words in (["events"], ["log", "--device", 1], ["who", 600]):
+        done = rack.tenure(*words, "--since", f"@{since}", check=False)
+        assert (done.returncode, "Copy its log folder" in done.stderr) == (1, True), words
+    rack.tenure("events", "--since", f"@{since}", "--device", 0)
+    rack.daemons["d1"].stop()
+    run("cp", "-a", "--sparse=always", rack.top / "d1/device-1", rack.admin)
+    fences = rack.tenure("events", "--since", f"@{since}", "--head", 1, "--json").stdout.splitlines()
+    assert {json.loads(line)["device"] for line in fences} == {0, 1}
+
+
+def test_the_log_of_a_device_that_up_stopped_at_its_removal_is_whole(configure):
+    cluster = configure(devices=2).up()
+    cluster.tenure("device", "remove", 1)
+    cluster.tenure("events", "--since", "1h")
+
+
+def test_a_removal_with_no_time_fails_since_until_it_is_given_one(start_rack):
+    rack = start_rack(devices=2)
+    rack.tenure("device", "remove", 1)
+    # The policy is left as 0.5.0 wrote it.
+    file = rack.top / "m0/manager-0/policy.json"
+    for name in "m0", "d0", "d1":
+        rack.power_off(name)
+    policy = json.loads(file.read_text())
+    del policy["devices"][1]["suspended_until"]
+    file.write_text(json.dumps(policy))
+    for name in "d0", "m0":
+        shutil.copy(rack.admin / "cluster.toml", rack.top / name)
+        rack.start(name)
+    rack.wait_live(0)
+
+    def from_now_on():
+        return rack.tenure("events", "--since", f"@{int(time.time()) + 2}", check=False)
+
+    done = from_now_on()
+    assert (done.returncode, "`tenure device remove 1 --force`" in done.stderr) == (1, True)
+    assert "had left the pool by" in rack.tenure("device", "remove", 1, "--force").stdout
+    assert from_now_on().returncode == 0
+    assert "it was in the pool until" in rack.tenure("events", "--since", "1h", check=False).stderr

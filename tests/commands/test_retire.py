@@ -10,7 +10,7 @@ import tenure
 from faults import Load, claim_until_refused, dead, when_granted
 from harness import run, wait_until
 from monitoring import address, get, wait_ready
-from releases import PREVIOUS, build
+from releases import PREVIOUS, V0_4, build, programs_of, upgrade
 from wiretap import Trap
 
 EACH = 512  # blocks of a device
@@ -116,12 +116,16 @@ def test_a_drain_asks_again_if_its_request_goes_and_its_end_spares_other_request
 
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
-def test_an_undrain_ends_the_request_of_the_previous_releases_drain(configure):
-    old = build(PREVIOUS) / "bin" / "tenure"
-    cluster = configure(size="2GiB", devices=2).start()
-    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+def test_an_undrain_ends_the_request_of_a_drain_from_before_0_5_1(configure):
+    """Such a request does not say that it is a drain's, and may outlast two upgrades."""
+    with programs_of(build(PREVIOUS)):
+        cluster = configure(size="2GiB", devices=2).start()
+        cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
     claims = one_on_each(cluster.connect(0), 2)
+    old = build(V0_4) / "bin" / "tenure"
     run(old, "device", "drain", "1", "--wait", "1s", "--dir", cluster.dir, check=False)
+    for _ in upgrade(cluster):
+        pass
     assert len(cluster.json("extent", "list")["releases"]) == 1
     cluster.tenure("device", "undrain", 1)
     assert cluster.json("extent", "list")["releases"] == [] and claims[1].read(0, 4) == b"kept"

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from fixtures import run_with_own_mounts
 from harness import BLOCK, is_running, wait_until
 
 # Runs a program in which one system call fails, if its third argument matches under a mask.
@@ -75,3 +76,34 @@ def test_a_successor_does_not_wait_for_the_memory_to_be_unmapped(configure, end)
     finally:
         os.kill(unmapper, signal.SIGCONT)
     wait_until(lambda: not is_running(unmapper))
+
+
+# Its /dev is an empty folder of its own, but for what a daemon needs.
+AT_A_DEVICE_FILE = """
+import socket, sys
+from pathlib import Path
+from harness import Cluster, run
+own = Path(sys.argv[1], "dev")
+(own / "shm").mkdir(parents=True)
+for name in ("null", "urandom", "random"):
+    (own / name).touch()
+for name in ("null", "urandom", "random", "shm"):
+    run("mount", "--rbind", f"/dev/{name}", own / name)
+run("mount", "--rbind", own, "/dev")
+socket.socket(socket.AF_UNIX).bind("/dev/dax0.0")
+cluster = Cluster(Path(sys.argv[1], "pool"))
+try:
+    cluster.set_config("device", 0, memory=sys.argv[2])
+    said = run(*cluster.devices[0].argv, check=False, timeout=20)
+    assert said.returncode != 0 and f"{sys.argv[2]} cannot be a device's memory" in said.stderr, said
+    assert not Path(sys.argv[2]).is_file()
+finally:
+    Path("/dev/dax0.0").unlink()
+    cluster.close()
+"""
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("memory", ["/dev/dax0.0", "/dev/dax1.0"], ids=["no plain file", "absent"])
+def test_a_device_file_is_refused_as_memory_by_its_name(tmp_path, memory):
+    run_with_own_mounts(AT_A_DEVICE_FILE, tmp_path, memory)

@@ -1,13 +1,12 @@
 """A pool of more than 16 devices."""
 
-import sys
 from datetime import datetime
 
 import pytest
 
 import tenure
 from harness import is_kept, kept_claim, run, wait_until
-from releases import V0_4, build, programs_of
+from releases import PREVIOUS, build, programs_of
 
 BLOCKS = 512  # of each device
 
@@ -66,65 +65,36 @@ def test_a_host_is_watched_on_a_device_where_its_agent_rested(configure):
     cluster = configured(configure, 8, hosts=4).start()
     worker = connect_to_all(cluster, 0)
     before = cluster.host(0)["incarnations"]
-    wait_until(lambda: all(seconds_between_beats(cluster, head, 1) > 1 for head in (0, 2)))
+
+    def resting_on(device):
+        return [head for head in range(4) if seconds_between_beats(cluster, head, device) > 1]
+
+    # A hash chooses the homes. Each device is a home to two of the four hosts.
+    wait_until(lambda: all(len(resting_on(device)) == 2 for device in range(8)))
+    far = next(device for device in range(8) if 0 in resting_on(device))
+    resting = resting_on(far)
     cluster.tenure("health")
-    cluster.devices[1].restart()
+    cluster.devices[far].restart()
     claims = [worker.claim(BLOCKS, wait=True, timeout=20) for _ in range(8)]
-    wait_until(lambda: seconds_between_beats(cluster, 0, 1) < 1)
+    wait_until(lambda: seconds_between_beats(cluster, 0, far) < 1)
     assert cluster.host(0)["incarnations"] == before
     assert cluster.host(0)["blocks"] == len(claims) * BLOCKS
 
-    for head in (0, 2):
+    for head in resting:
         cluster.agents[head].kill()
-    wait_until(lambda: [cluster.host(head)["state"] for head in range(4)] == ["fenced", "live"] * 2)
+    states = ["fenced" if head in resting else "live" for head in range(4)]
+    wait_until(lambda: [cluster.host(head)["state"] for head in range(4)] == states)
     wait_until(lambda: cluster.status()["free"] == 8 * BLOCKS)
     cluster.audit()
 
 
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
-def test_a_pool_outgrows_the_previous_release_only_once_none_of_its_programs_runs(configure, tmp_path):
-    previous = build(V0_4)
+def test_a_pool_grows_past_16_devices_beside_programs_of_the_previous_release(configure):
     cluster = configured(configure, 16).up()
-    kept = kept_claim(cluster.connect(0))
-    with programs_of(previous):
-        old = cluster.spawn_worker(1)
-    assert old.claim(1)
-    refused = cluster.tenure("device", "add", "--size=1GiB", check=False)
-    assert "first upgrade workers of head 1" in refused.stderr
-    assert len(cluster.status()["devices"]) == 16
-
-    sixteen = (cluster.dir / "cluster.toml").read_text()
-    old.kill()
-    wait_until(lambda: cluster.host(1)["workers"] == [])
-    cluster.tenure("device", "add", "--size=1GiB")
+    with programs_of(build(PREVIOUS)):
+        claims = [kept_claim(cluster.spawn_worker(1))]
+    claims.append(kept_claim(cluster.connect(0)))
+    run(build(PREVIOUS) / "bin" / "tenure", "device", "add", "--size=1GiB", "--dir", cluster.dir)
     assert cluster.status()["total"] == 17 * BLOCKS
-    assert is_kept(kept)
-
-    stale = tmp_path / "stale"
-    stale.mkdir()
-    (stale / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{sixteen}')
-    (stale / "keys").symlink_to(cluster.dir / "keys")
-    said = run(previous / "bin" / "tenure", "status", "--dir", stale, check=False)
-    assert said.returncode != 0
-    assert "upgrade the older one" in said.stdout + said.stderr
-    with programs_of(previous):
-        said = run(sys.executable, "-c", f"import tenure; tenure.connect('{stale}', head=1)", check=False)
-    assert "16 at most; upgrade the library" in said.stderr
-
-
-@pytest.mark.release_only
-@pytest.mark.timeout(1800)
-def test_a_pool_does_not_outgrow_an_old_worker_that_was_paused_while_its_devices_restarted(configure):
-    previous = build(V0_4)
-    cluster = configured(configure, 16, transport="tcp").start()
-    with programs_of(previous):
-        old = cluster.spawn_worker(1)
-    assert old.claim(1)
-    old.pause()
-    for device in cluster.devices:
-        device.restart()
-    cluster.wait_attached()
-    refused = cluster.tenure("device", "add", "--size=1GiB", check=False)
-    old.resume()
-    assert "first upgrade workers of head 1" in refused.stderr
+    assert all(map(is_kept, claims))

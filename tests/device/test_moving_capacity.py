@@ -1,5 +1,7 @@
 """Every party comes to know a capacity that has changed."""
 
+import time
+
 from test_memory_budget import device_of, with_budget
 
 import tenure
@@ -20,6 +22,7 @@ def test_a_cache_and_a_worker_recover_from_a_dip_that_their_agent_missed(configu
     wait_until(lambda: (worker.pool_blocks, cache.stats().capacity) == (32, 32 * BLOCK))
     with paused(cluster.agents[0]):
         set_budget(cluster, 32, 3)
+        time.sleep(1)  # a claim trusts a capacity that is younger, and the keeper read it as it started
         assert isinstance(worker.claim(1), tenure.Claim) and cache.set("meanwhile", b"v")
         wait_until(lambda: (worker.pool_blocks, cache.stats().capacity) == (3, 3 * BLOCK))
         set_budget(cluster, 3, 32)

@@ -7,13 +7,13 @@ import pytest
 import tenure
 from faults import paused
 from harness import TENURE
-from releases import V0_4, build, programs_of
+from releases import PREVIOUS, build, programs_of
 
 
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_release_by_tag_waits_for_a_late_holder_that_accepted_before_the_devices_upgrade(configure):
-    old, cluster = build(V0_4), configure()
+    old, cluster = build(PREVIOUS), configure()
     device = cluster.devices[0]
     device.argv[0] = old / "bin" / "tenure"
     cluster.start()
@@ -48,7 +48,7 @@ for claim in [worker.accept(f"kv{number % 8}") for number in range(64)]:
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_release_by_tag_counts_what_the_previous_release_keeps_trying_to_give_away(configure):
     cluster = configure().start()
-    with programs_of(build(V0_4)):
+    with programs_of(build(PREVIOUS)):
         holder = cluster.spawn_worker(1)
     for number, claim in enumerate(cluster.connect(0).claim_many([1] * 64)):
         claim.give(1, f"kv{number % 8}")

@@ -235,13 +235,13 @@ def test_extents_that_were_released_leave_room_in_the_inbox(configure):
     assert (repeated.accepted, repeated.ranges) == (True, named.ranges)
 
 
-@pytest.mark.xfail(reason="the block is the claim's until the device answers", raises=pytest.fail.Exception)
 @pytest.mark.release_only
-def test_a_release_ends_the_permits_of_a_claim_whose_give_is_open(tapped):
+@pytest.mark.parametrize("is_issued_first", [True, False])
+def test_a_release_ends_the_permits_of_a_claim_whose_give_is_open(tapped, is_issued_first):
     cluster, tap = tapped()
     giver, sibling = cluster.connect(0), cluster.connect(0)
     claim = giver.claim(200)
-    permit = claim.permit()
+    permit = is_issued_first and claim.permit()
     for _ in range(100):  # the last step, and each repeat of it
         tap.trap("worker", "cas", head=0, least=4000)
 
@@ -251,6 +251,24 @@ def test_a_release_ends_the_permits_of_a_claim_whose_give_is_open(tapped):
         return "either on offer or the claim's again" in str(failure.value)
 
     wait_until(give_is_left_open)
+    permit = permit or claim.permit()
     claim.release()
     with pytest.raises(tenure.NotOwner):
         sibling.store(0, b"stale", permit=permit, timeout=60)
+
+
+def test_permits_outlast_a_refused_give_and_end_with_a_later_drop(configure):
+    cluster = configure().up()
+    giver, sibling = cluster.connect(0), cluster.connect(0)
+    cluster.tenure("quota", 1, "2MiB")
+    claim = giver.claim(300)
+    permits = [claim.permit(index) for index in (0, 150, 299)]
+    with pytest.raises(tenure.Refused):
+        claim.give(1, "kv")
+    for permit in permits:
+        sibling.store(0, b"kept", permit=permit)
+    assert claim.read(0, 4) == b"kept"
+    del claim
+    for permit in permits:
+        with pytest.raises(tenure.NotOwner):
+            sibling.load(0, 4, permit=permit)

@@ -175,22 +175,44 @@ def logged_places(case):
     return {device: Spans(pairs) for device, pairs in found.items()}
 
 
-def kept_for_a_run(case, call, free):
-    """The most free blocks in one place, as docs/users/extents.md lets a manager keep it."""
+def seen_places(case):
+    """For each device whose memory was watched, when it had each place. None is for when nobody looked."""
+    found = defaultdict(lambda: defaultdict(list))
+    for dump in case.history.calls("seen-places"):
+        for since, until, place in dump.value:
+            found[dump.device][place and tuple(place)].append((since, until))
+    return {device: {place: Spans(pairs) for place, pairs in each.items()} for device, each in found.items()}
+
+
+def first_groups(case, call, device):
+    """Where the places began that the device had then. None if they may have been anywhere."""
+    seen = case.derive(seen_places).get(device, {})
+    places = [place for place, when in seen.items() if when.touches(call.earliest - STANDS, call.latest)]
+    return [first for first, groups in places if groups] if places and None not in places else None
+
+
+def kept_for_runs(case, call, free):
+    """The most free blocks in one place for each worker, as docs/users/extents.md lets managers keep."""
     if covers(case.excuses.managers_surely_out(), call.earliest - PLACE_STAYS, call.latest):
         return 0
-    ends = case.derive(insistent_runs)
-    runs = (run for run in ends if run is not call and run.earliest < call.latest)
-    size = max((run.count for run in runs if call.earliest < ends[run]), default=0)
+    sizes = defaultdict(int)
+    for run, end in case.derive(insistent_runs).items():
+        if run is not call and run.earliest < call.latest and call.earliest < end:
+            sizes[run.process] = max(sizes[run.process], run.count)
+    places = [[*free_in_places(case, call, free, size)] for size in sizes.values()]
+    best = sum(max(map(len, each), default=0) for each in places)
+    return min(best, len(set().union(*itertools.chain(*places))))
+
+
+def free_in_places(case, call, free, size):
     length = math.ceil(size / GROUP)
-    counts = [0]
     logged = case.derive(logged_places)
     for device, (blocks, edge) in enumerate(zip(free, case.history.edges, strict=False)):
         if device in logged and not logged[device].touches(call.earliest - STANDS, call.latest):
             continue
-        groups = sorted((block - edge) // GROUP for block in blocks)
-        counts += (bisect.bisect_left(groups, first + length) - at for at, first in enumerate(groups))
-    return max(counts)
+        firsts = first_groups(case, call, device)
+        for first in {(block - edge) // GROUP for block in blocks} if firsts is None else firsts:
+            yield {block for block in blocks if first <= (block - edge) // GROUP < first + length}
 
 
 def judge_room(case, refusal, kept):
@@ -209,7 +231,7 @@ def judge_room(case, refusal, kept):
         )
 
     right = is_right(contested) or is_right(
-        contested + kept(case, call, sum(map(len, free))) + kept_for_a_run(case, call, free)
+        contested + kept(case, call, sum(map(len, free))) + kept_for_runs(case, call, free)
     )
     return verdict(right, f"the devices had {[*map(len, free)]} blocks free, less {contested} at most", call)
 

@@ -15,12 +15,14 @@ import inspector
 import nemesis
 from check_membership import JOINS_WITHIN
 from nemesis import PAST_SILENCE, Turn, outlive_wipe
+from place_watch import PlaceWatch
 from stage import Stage, replace_text
 from tape import now
 
 from harness import BLOCK, CRASHES, TENURE, native_env, wait_until
 
-KEEPS_A_PLACE = b'"cas","result":"ok","area":"header","offset":1016,'  # see docs/formats/memory.md
+# See docs/formats/memory.md.
+KEEPS_A_PLACE = re.compile(rb'"cas","result":"ok","area":("header","offset":1016,|"clearings")')
 ADDED_SIZE = "128MiB"
 MOST_HOSTS = 4
 CHANGES = []
@@ -80,6 +82,17 @@ class BrimStage(Stage):
     """With no cache and no extents, so that the tapes list every grant."""
 
     more_options = MappingProxyType({"brim": True, "pace": 0.006})
+    watches = ()
+
+    def start(self, inspected):
+        if self.more_options.get("brim"):
+            self.watches = [PlaceWatch(device.memory) for device in self.cluster.devices]
+        super().start(inspected)
+
+    def close(self):
+        for watch in self.watches:
+            watch.over.set()
+        super().close()
 
     def populate(self, head):
         for _ in range(self.workers - len(self.living(head, "worker"))):
@@ -92,7 +105,7 @@ class BrimStage(Stage):
                 found = [
                     inspector.seconds(json.loads(line)["time"])
                     for line in log.stdout
-                    if KEEPS_A_PLACE in line
+                    if KEEPS_A_PLACE.search(line)
                 ]
             assert log.returncode == 0
             return found
@@ -100,6 +113,7 @@ class BrimStage(Stage):
         super().save_log(device, audit)
         if self.more_options.get("brim"):
             self.tape.call("places", places, device=device)
+            self.tape.note("seen-places", device=device, value=self.watches[device].seen)
 
 
 class TenantStage(BrimStage):

@@ -7,6 +7,8 @@ from history import BadInput, load
 from promises import all_promises, judge, report, unless_excused
 from story import Story
 
+pytestmark = pytest.mark.release_only  # it runs no build's code
+
 STORIES = []
 
 
@@ -1965,6 +1967,40 @@ def test_only_one_place_may_be_kept(monkeypatch, bad):
     monkeypatch.setattr("check_brim.GROUP", 4)  # a story's devices are smaller than a real group
     s = Story()
     refused_after_a_run_waited(s, 0.5, 9, 11 + bad)
+    assert bool(judge(s.history())["last-blocks-granted"].violations) == bad
+
+
+@pytest.mark.parametrize("bad", [False, True])
+def test_one_more_place_may_be_kept_for_another_workers_run(monkeypatch, bad):
+    monkeypatch.setattr("check_brim.GROUP", 4)
+    s = Story()
+    fill_but_for(s, 9, 12)
+    for waiter in (s.b, s.b if bad else s.a):
+        waiter.fail_claim("Refused", "full", count=4, contiguous=True, wait=True, timeout=0.2, takes=0.2)
+    s.wait(0.5)
+    s.b.fail_claim("Refused", "full")
+    assert bool(judge(s.history())["last-blocks-granted"].violations) == bad
+
+
+def test_one_place_that_was_seen_counts_once_for_two_waiters(monkeypatch):
+    monkeypatch.setattr("check_brim.GROUP", 4)
+    s = Story()
+    fill_but_for(s, 9, 12)
+    for waiter in (s.b, s.a):
+        waiter.fail_claim("Refused", "full", count=4, contiguous=True, wait=True, timeout=0.2, takes=0.2)
+    s.wait(0.5)
+    s.b.fail_claim("Refused", "full")
+    for device in (0, 1):
+        s.machine.call("seen-places", device=device, value=[[s.now - 5, s.now, [0, device]]])
+    assert judge(s.history())["last-blocks-granted"].violations
+
+
+@pytest.mark.parametrize(("place", "bad"), [([0, 1], False), (None, False), ([1, 1], True), ([0, 0], True)])
+def test_only_the_place_that_was_seen_is_kept(monkeypatch, place, bad):
+    monkeypatch.setattr("check_brim.GROUP", 4)
+    s = Story()
+    refused_after_a_run_waited(s, 0.5, 9)
+    s.machine.call("seen-places", device=1, value=[[s.now - 5, s.now, place]])
     assert bool(judge(s.history())["last-blocks-granted"].violations) == bad
 
 

@@ -16,7 +16,6 @@ import pytest
 import tenure
 from faults import paused, when_granted
 from harness import BLOCK, wait_until, watch
-from releases import V0_4, build, programs_of
 from snapshots import lost_past
 
 BLOCKS = 8
@@ -293,18 +292,3 @@ def test_a_write_from_the_lost_past_is_noticed(pool):
         claim.write(0, buffer, timeout=PATIENT)
     with pytest.raises(tenure.Fenced):
         claim.read_into(0, buffer, timeout=PATIENT)
-
-
-@pytest.mark.release_only
-@pytest.mark.timeout(1800)  # it may have to build the previous release
-def test_a_buffer_is_ordinary_memory_to_a_device_of_the_previous_release(configure):
-    with programs_of(build(V0_4)):
-        cluster = configure().start()
-    worker = cluster.connect(0)
-    claim, buffer = worker.claim(BLOCKS), worker.buffer(SIZE)
-    for value in b"\1", b"\2", b"\3":
-        buffer[:] = value * SIZE
-        claim.write(0, buffer, timeout=PATIENT)
-        buffer[:] = bytes(SIZE)
-        claim.read_into(0, buffer, timeout=PATIENT)
-        assert bytes(buffer) == value * SIZE

@@ -22,11 +22,14 @@ class AsAgent:
         self.link = socket.create_connection((host, int(port)))
         key = bytes.fromhex((cluster.dir / "keys/head-0.key").read_text().split()[2])
         hello = (
-            b"TNRE\1\0\0\0TNREmore" + os.urandom(24) + bytes(8) + struct.pack("<28xHBBBB6x", 0, 2, 0, 3, 0)
+            b"TNRE\1\0\0\0TNREmoreoffers\x6f\xdf"
+            + os.urandom(16)
+            + bytes(8)
+            + struct.pack("<28xHBBBB6x", 0, 2, 0, 3, 0)
         )
         self.link.sendall(hello)
-        proof = hashlib.blake2b(b"\1" + hello + self.receive(48) + bytes(72), key=key, digest_size=32)
-        self.link.sendall(proof.digest() + bytes(72))
+        proof = hashlib.blake2b(b"\1" + hello + self.receive(48) + bytes(112), key=key, digest_size=32)
+        self.link.sendall(proof.digest() + bytes(112))
         self.receive(104)
 
     def receive(self, size):

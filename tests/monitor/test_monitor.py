@@ -178,8 +178,16 @@ def test_a_loss_of_memory_and_then_of_every_daemon_raise_their_alerts(configure)
     prometheus.fires("PoolDown")
 
 
-def test_every_query_of_the_dashboard_has_an_answer(configure):
+def fill_a_namespace(cluster, open_cache):
+    assert open_cache(cluster).set("key", b"value")
+    cluster.tenure(
+        "namespace", "set", "chat", "--limit=8MiB", "--floor=4MiB", "--max-age=1h", "--timeout=60s"
+    )
+
+
+def test_every_query_of_the_dashboard_has_an_answer(configure, open_cache):
     cluster = configure(managers=2).start()
+    fill_a_namespace(cluster, open_cache)
     worker = cluster.connect(0)
     prometheus = Prometheus(cluster)
     panels = json.loads(DASHBOARD.read_text())["panels"]
@@ -220,7 +228,7 @@ def test_each_rule_fires_when_it_should():
     run("promtool", "test", "rules", RULES.with_name("alerts_test.yml"))
 
 
-def test_every_metric_is_well_named_and_documented(configure):
+def test_every_metric_is_well_named_and_documented(configure, open_cache):
     cluster = configure().start()
     cluster.audit()
     cluster.devices[0].stop()
@@ -230,8 +238,9 @@ def test_every_metric_is_well_named_and_documented(configure):
     cluster.wait_attached(0)
     cluster.connect(0).count("tokens")
     cluster.tenure("quota", 0, "1GiB")
+    fill_a_namespace(cluster, open_cache)
     manager = wait_ready(address(cluster, "manager"))
-    rare = ("leaked_blocks", "memory_lost_age", "tenure_problem", "manager_silent")
+    rare = ("coldest", "max_age", "leaked_blocks", "memory_lost_age", "tenure_problem", "manager_silent")
     wait_until(lambda: all(name in get(manager, "/metrics")[1] for name in rare))
     exported = set()
     for section in SECTIONS:

@@ -174,3 +174,13 @@ def test_the_table_is_read_only_for_a_viewer_and_at_a_bounded_rate(configure):
         assert get(manager, "/page.json")[0] == 200
     assert 1 <= table_reads() <= 1 + (time.monotonic() - began) / 0.9
     assert claim.release()
+
+
+def test_the_page_lists_the_namespaces_busiest_first(one_cluster, open_cache, browser):
+    one_cluster.tenure("silence", "1h")  # a browser that starts may hold up everything else
+    idle, busy = (open_cache(one_cluster, namespace=name) for name in ("idle", HOSTILE))
+    assert idle.set("key", bytes(2000)) and busy.set("key", bytes(10)) and busy.get("key")
+    browser.get(f"http://{wait_ready(address(one_cluster, 'manager'))}/")
+    shows(browser, "#namespaces tr:first-child", HOSTILE + "110 B")
+    shows(browser, "#namespaces tr:last-child", "idle12 kB")
+    assert browser.find_elements("tag name", "img") == []

@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import time
 
 import pytest
 from test_page import browser, shows, text  # noqa: F401
@@ -11,7 +12,7 @@ from test_traffic import count, expect
 
 import tenure
 from harness import wait_until
-from monitoring import address, get, wait_ready
+from monitoring import address, get, get_json, wait_ready
 from sharing import start_members
 from values import spawn_user
 
@@ -53,6 +54,108 @@ def test_a_rate_is_plain_only_if_every_meter_was_read_twice_of_late(view):  # no
     assert (
         shown(restarted, reading(2, 13)).partition("Read a second")[2] == whole.partition("Read a second")[2]
     )
+
+
+def test_traffic_that_moves_back_to_a_device_counts_once(view):  # noqa: F811
+    _, page = view(devices=2)
+
+    def step(at, *counts):
+        named = ((f"device {device}", count) for device, count in enumerate(counts) if count is not None)
+        return at, {name: {"at": at, "counts": [[*COUNTED[name], count]]} for name, count in named}
+
+    # 100 B a second go to device 1 while device 0 is away, and return to it after 12 s.
+    steps = [step(at, None, 100 * at) for at in range(12)]
+    for at in range(12, 24):
+        steps.append(step(at, 100 * (at - 12), 1200))
+        shown = page.execute_script(REDRAW + REPLAY, "", steps)
+        assert f"Read a second{'≥ ' * (at == 12)}100 BWritten" in shown
+
+
+def looking_up(view, open_cache):  # noqa: F811
+    """Each of two hosts has a worker that has made a lookup, and the page has a plain rate."""
+    cluster, page = view()
+    for head in range(2):
+        open_cache(cluster, head, namespace="chat").get("absent")
+    shows(page, "#cache", "chat")
+    wait_until(lambda: not is_partial(text(page, "#cache")))
+    return cluster, page
+
+
+def is_partial(figures):
+    return "≥" in figures or "unknown" in figures
+
+
+def test_lookups_are_marked_as_soon_as_a_host_shows_as_stalled(view, open_cache):  # noqa: F811
+    cluster, page = looking_up(view, open_cache)
+    agent = cluster.status()["hosts"][1]["pid"]
+    look = "return byId('hosts').textContent.includes('host-1stalled') && byId('cache').textContent"
+    os.kill(agent, signal.SIGSTOP)
+    try:
+        assert is_partial(wait_until(lambda: page.execute_script(look)))
+    finally:
+        os.kill(agent, signal.SIGCONT)
+    wait_until(lambda: not is_partial(text(page, "#cache")))
+
+
+def test_lookups_are_marked_while_a_host_is_banned(view, open_cache):  # noqa: F811
+    cluster, page = looking_up(view, open_cache)
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    shows(page, "#hosts", "host-1banned")
+    assert is_partial(text(page, "#cache"))
+
+
+def test_a_paused_worker_does_not_make_its_hosts_counts_look_later(configure):
+    cluster = configure(hosts=1).start()
+    cluster.tenure("silence", "10m")
+    manager = wait_ready(address(cluster, "manager"))
+    idle = cluster.spawn_worker(0)
+    idle.pause()
+    try:
+        meter = wait_until(lambda: get_json(manager, "/page.json")["meters"].get("host 0"))
+        assert time.time() - meter["at"] > 1.99  # for which its agent has waited
+    finally:
+        idle.resume()
+
+
+def test_busy_namespaces_come_first(view):  # noqa: F811
+    _, page = view()
+    counts = lambda at: [["miss", 0, "a-idle", 1], ["miss", 0, "z-busy", 100 * at]]  # noqa: E731
+    steps = [(at, {"host 0": {"at": at, "counts": counts(at)}}) for at in (1, 2)]
+    assert page.execute_script(REDRAW + REPLAY, "", steps).rpartition("|")[2].startswith("z-busy")
+
+
+def test_a_workers_name_cannot_reverse_or_pass_for_its_neighbours_figures(view):  # noqa: F811
+    cluster, page = view()
+    cluster.connect(0, name="evil\u202e")
+    shows(page, "#hosts", "evil\\u202e 0")
+    page.execute_script(REDRAW, "data.status.hosts[0].workers[0].name = ''")
+    assert re.search(r"slot \d+ 0", text(page, "#hosts"))
+
+
+def test_a_host_above_its_share_is_marked(view):  # noqa: F811
+    _, page = view()
+    for blocks in 100, 200:
+        page.execute_script(REDRAW, f"Object.assign(data.status.hosts[0], {{blocks: {blocks}, share: 100}})")
+        assert ("above its share" in text(page, "#hosts")) == (blocks == 200)
+
+
+def test_a_removal_is_on_the_timeline(view):  # noqa: F811
+    cluster, page = view(devices=2)
+    cluster.tenure("device", "remove", 1, "--force")
+    shows(page, "#events", "Device 1 was removed")
+
+
+def test_the_tables_fit_a_small_phone(view, open_cache):  # noqa: F811
+    _, page = looking_up(view, open_cache)
+    screen = {"width": 320, "height": 1500, "deviceScaleFactor": 1, "mobile": False}
+    page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    page.execute_script(REDRAW, "data.status.unreachable = [0]; data.status.hosts[0].blocks = 123456")
+    look = """return [...document.querySelectorAll('.scroll, #hosts td')]
+    .filter((box) => box.scrollWidth > box.clientWidth).map((box) => box.textContent)"""
+    assert page.execute_script(look) == []
+    look = "return [...byId('hosts').rows[0].cells].slice(0, 2).map((cell) => cell.getBoundingClientRect())"
+    name, state = page.execute_script(look)
+    assert name["right"] <= state["left"] or name["bottom"] <= state["top"]
 
 
 def test_a_long_notice_fits_a_phone(view):  # noqa: F811

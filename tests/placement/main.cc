@@ -33,6 +33,7 @@ void print(const bench::Workload& workload, const PhaseFigures& phase, Duration 
     const KindFigures& kind = phase.kinds[index];
     fmt::print("  {}: {} granted {}", workload.kinds[index].name, kind.grants.size(),
                spread(kind.grants, round_trip));
+    fmt::print(", {} in time", kind.grants.within(100ms));
     if (!kind.refusals.empty())
       fmt::print(", {} refused {}", kind.refusals.size(), spread(kind.refusals, round_trip));
     if (kind.refused_with_room > 0) fmt::print(", {} of them with room", kind.refused_with_room);
@@ -46,6 +47,11 @@ int run(int argc, char** argv) {
   unsigned microseconds = 0;
   unsigned lag_ms = 0;
   double most_seconds = 1e9;
+  unsigned pause_ms = 0;
+  uint64_t ailing = 1;
+  unsigned stall_ms = 60;
+  unsigned divisor = 1;
+  std::optional<uint64_t> seed;
   bool replace = false;
   Conditions conditions;
   CLI::App app("Plays a workload against real workers and devices on a simulated clock");
@@ -64,11 +70,24 @@ int run(int argc, char** argv) {
   app.add_option("--loss", conditions.ailment.loss, "The part of its packets that are lost then")
       ->check(CLI::Range(0.0, 0.5));
   app.add_option("--choke", conditions.ailment.slowdown, "How many times longer it takes for each then");
+  app.add_option("--pause", pause_ms, "For how many milliseconds in each 100 it is paused then");
+  app.add_option("--ailing", ailing, "A bit for each device that ails so, in place of the first");
+  app.add_option("--stall", stall_ms, "The most milliseconds for which a machine stands still");
+  app.add_option("--stolen", conditions.stalls.part, "The part of the time for which each does")
+      ->check(CLI::Range(0.0, 0.9));
+  app.add_flag("--one-core", conditions.devices_share_a_core, "--packets is for all devices together");
+  app.add_option("--divide", divisor, "Divides the pool, the hosts and all rates")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--seed", seed, "In place of the workload's");
   CLI11_PARSE(app, argc, argv);
 
   conditions.ailment.lag = 1ms * lag_ms;
+  conditions.ailment.pause = 1ms * pause_ms;
+  conditions.ailment.devices = ailing;
+  conditions.stalls.longest = 1ms * stall_ms;
   conditions.round_trip = 1us * microseconds;
-  bench::Workload workload = bench::load_workload(file);
+  bench::Workload workload = divided(bench::load_workload(file), divisor);
+  workload.seed = seed.value_or(workload.seed);
   for (bench::Phase& phase : workload.phases) phase.seconds = std::min(phase.seconds, most_seconds);
   for (bench::Kind& kind : workload.kinds) {
     if (replace && kind.when_refused == bench::WhenRefused::kEvict)

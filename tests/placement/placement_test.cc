@@ -7,15 +7,11 @@
 namespace tenure::placement {
 namespace {
 
-// The parameter divides the pool, the hosts and all rates, so that each worker's lot stays the same.
+// The parameter divides the workload.
 class Scaled : public testing::TestWithParam<unsigned> {
  protected:
   static bench::Workload load(const std::string& name) {
-    bench::Workload workload = bench::load_workload(TENURE_WORKLOADS "/" + name);
-    workload.blocks /= GetParam();
-    workload.hosts /= GetParam();
-    for (bench::Phase& phase : workload.phases) phase.rate /= GetParam();
-    return workload;
+    return divided(bench::load_workload(TENURE_WORKLOADS "/" + name), GetParam());
   }
 
   // A full pool is asked for 300,000 inserts in one second, and then for its usual 24,000 a second.
@@ -114,11 +110,10 @@ TEST_P(Scaled, ExpectedToFailGigabyteClaimsAreGrantedInASmallPool) {
 
 TEST_P(Scaled, AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind) {
   bench::Workload workload = load("inserts/overload.toml");
-  for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
   std::map<std::string, PhaseFigures> phases;
   for (const PhaseFigures& phase : play(workload, {.packets_per_second = 70000,
                                                   .reserves = true,
-                                                  .shared_packets_per_second = 80000 / GetParam()})) {
+                                                  .shared_packets_per_second = 68000 / GetParam()})) {
     EXPECT_EQ(phase.kinds[0].timeouts, 0) << phase.name;
     phases[phase.name] = phase;
   }
@@ -129,17 +124,14 @@ TEST_P(Scaled, AnOverloadOnManyDevicesLetsANewcomerInAndLeavesNothingBehind) {
   EXPECT_LT(phases["after"].kinds[0].grants.percentile(0.99), 5ms);
 }
 
-// A known issue.
-TEST_P(Scaled, ExpectedToFailANewcomerGetsItsShareThoughWorkersCanSendLessThanTheyAreAsked) {
+TEST_P(Scaled, ANewcomerGetsItsShareThoughWorkersCanSendLessThanTheyAreAsked) {
   if (GetParam() == 1) GTEST_SKIP() << "an eighth shows it";
   bench::Workload workload = load("inserts/overload.toml");
-  for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
   workload.phases.resize(5);
   const PhaseFigures joining =
       play(workload, {.packets_per_second = 70000, .reserves = true, .shared_packets_per_second = 6000})
           .back();
-  ASSERT_GT(joining.last_host_held, 0.5) << "lost races have stopped its growth";
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(joining.last_host_held, 0.9), "");
+  EXPECT_GT(joining.last_host_held, 0.9);
 }
 
 TEST_P(Scaled, APoolHasRecoveredTwoSecondsAfterABurst) {
@@ -150,7 +142,7 @@ TEST_P(Scaled, APoolHasRecoveredTwoSecondsAfterABurst) {
   EXPECT_GT(phases["after"].least_held, 0.95);
 }
 
-// A known issue. It serves less while it works off a backlog than it did while that grew.
+// A known issue. It works off the backlog in time, but its caches are short of blocks until it has.
 TEST_P(Scaled, ExpectedToFailAPoolWithFewPacketsToSpareRecoversFromABurstAtItsOwnPace) {
   if (GetParam() == 1) GTEST_SKIP() << "an eighth shows it";
   std::map<std::string, PhaseFigures> phases = play_burst(28000);
@@ -159,13 +151,12 @@ TEST_P(Scaled, ExpectedToFailAPoolWithFewPacketsToSpareRecoversFromABurstAtItsOw
   ASSERT_GT(phases["full"].least_held, 0.95) << "the usual load is too much";
   ASSERT_GT(granted("easing") / 2, (granted("after") + phases["after"].unanswered) / 3)
       << "the pace of the first 2 s could not clear the backlog in 3 s more";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(phases["after"].unanswered, 100), "");
+  EXPECT_LT(phases["after"].unanswered, 100);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(phases["after"].least_held, 0.95), "");
 }
 
 TEST_P(Scaled, APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare) {
   bench::Workload workload = load("inserts/overload.toml");
-  for (bench::Phase& phase : workload.phases) phase.absent_hosts /= GetParam();
   workload.phases.resize(2);
   const PhaseFigures filling =
       play(workload,
@@ -175,6 +166,33 @@ TEST_P(Scaled, APoolRunsOutOfRoomCalmlyThoughItsWorkersHaveFewPacketsToSpare) {
   EXPECT_LT(filling.kinds[0].grants.percentile(0.99), 50ms);
 }
 
+TEST_P(Scaled, TakesWaitForFewStallsAsAPoolFillsOnMachinesThatStall) {
+  bench::Workload workload = load("inserts/main-job.toml");
+  workload.phases.resize(2);
+  workload.phases[0].seconds = 1;
+  workload.phases[1].seconds = 2;
+  const Conditions conditions{.round_trip = 3ms,
+                              .packets_per_second = 12000 / GetParam(),
+                              .reserves = true,
+                              .stalls = {.longest = 60ms, .part = 0.3}};
+  const PhaseFigures filling = play(workload, conditions).back();
+  EXPECT_GT(filling.held, 0.94);
+  EXPECT_LT(filling.kinds[0].grants.percentile(0.99), 2 * conditions.stalls.longest);
+}
+
+// Each round trip starts out far longer than any before it, and no manager is heard from in time.
+TEST_P(Scaled, APoolThatStartsOnStarvedDevicesGoesOnServing) {
+  if (GetParam() == 1) GTEST_SKIP() << "an eighth shows it";
+  bench::Workload workload = load("inserts/overload.toml");
+  workload.phases.resize(3);
+  for (bench::Phase& phase : workload.phases) phase.rate /= 2;
+  const PhaseFigures full =
+      play(workload, {.packets_per_second = 1800, .reserves = true, .devices_share_a_core = true}).back();
+  const double inserts = workload.phases.back().rate * workload.phases.back().seconds;
+  EXPECT_GT(full.kinds[0].grants.within(100ms), inserts / 2);
+  EXPECT_GT(full.least_held, 0.88);
+}
+
 TEST_P(Scaled, TakesWithALongTailOfSizesSeldomWaitAndThenForOneRoundTrip) {
   bench::Workload workload = load("inserts/eight-heavy.toml");
   workload.phases.back().seconds = 2;
@@ -182,6 +200,24 @@ TEST_P(Scaled, TakesWithALongTailOfSizesSeldomWaitAndThenForOneRoundTrip) {
   const Times takes = play(workload, conditions).back().kinds[0].grants;
   EXPECT_EQ(takes.percentile(0.975), 0s);
   EXPECT_LT(takes.percentile(0.99), 2 * conditions.round_trip);
+}
+
+// One worker of each host of the main job, with its usual lot.
+TEST_P(Scaled, TheBusiestHostsTakesDoNotWaitAcrossASlowNetworkThoughLittleLiesIdle) {
+  if (GetParam() == 1) GTEST_SKIP() << "an eighth shows it";
+  bench::Workload workload = bench::load_workload(TENURE_WORKLOADS "/inserts/main-job.toml");
+  workload.blocks /= 8;
+  workload.workers_per_host = 1;
+  for (bench::Phase& phase : workload.phases) {
+    phase.rate /= 8;
+    phase.seconds = std::min(phase.seconds, 5.0);
+  }
+  const std::vector<PhaseFigures> phases =
+      play(workload, {.round_trip = 10ms, .packets_per_second = 70000, .reserves = true});
+  for (const PhaseFigures& phase : std::span(phases).last(3)) {
+    EXPECT_EQ(phase.kinds[0].grants.percentile(0.99), 0s) << phase.name;
+    EXPECT_GT(phase.least_held, 0.965) << phase.name;
+  }
 }
 
 class Ailing : public testing::TestWithParam<Ailment> {};

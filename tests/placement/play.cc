@@ -20,7 +20,7 @@ struct Run {
   std::vector<device::Client> agents{};  // of each host on each device
   BlockCount held = 0;
   uint64_t unanswered = 0;
-  bool contested = false;  // a claim has been refused since a tenth of the pool was last free
+  bool contested = false;  // a claim has been refused or evicted since a tenth of the pool was last free
 };
 
 // The benchmark's mix of calls, for one worker.
@@ -67,6 +67,11 @@ class Player {
     for (size_t kind = 0; kind < kinds_.size(); ++kind) {
       while (!kinds_[kind].claims.empty()) core_.drop(next_victim(kind));
     }
+  }
+
+  Job ring(size_t device) {
+    co_await sleep(run_.network, run_.network.round_trip / 2);
+    core_.extents().ring(device);
   }
 
   worker::Traffic traffic() const { return core_.router().traffic(); }
@@ -126,7 +131,8 @@ class Player {
       count_refusal(kind, blocks, asked);
       if (run_.start) after_refusal(kind, blocks, first_asked);
     };
-    const ClaimRequest request{blocks, shape.contiguous};
+    const ClaimRequest request{blocks, shape.contiguous,
+                               run_.start && shape.when_refused == bench::WhenRefused::kWait};
     run_.start&& shape.replaces() ? void(insert(kind, request, answered))
                                   : void(core_.claim(request, 10s, answered));
   }
@@ -148,6 +154,7 @@ class Player {
       claims.push_back(std::move(claims.front()));
       claims.pop_front();
     }
+    run_.contested = true;
     Handle victim = claims.empty() ? Handle() : next_victim(kind);
     const BlockCount blocks = victims.count(victim.get());
     if (victim) core_.stock().drop({.holding = victim.detach(), .evicted = true});
@@ -208,7 +215,7 @@ class Player {
       const auto named = std::ranges::stable_partition(
           claims, [&](const Handle& claim) { return std::ranges::count(request.claims, claim->id) == 0; });
       for (size_t left = request.claims.empty() ? claims.size() : named.size();
-           left > 0 && given < request.amount; --left) {
+           left > 0 && (!request.claims.empty() || given < request.amount); --left) {
         const Handle gone =
             next_victim(kind, request.claims.empty() ? std::nullopt : std::optional(bench::Victim::kNewest));
         given += gone->entries.size();
@@ -331,12 +338,29 @@ PhaseFigures play_phase(Run& run, const bench::Phase& phase, std::deque<Player>&
 
 }  // namespace
 
+bench::Workload divided(bench::Workload workload, unsigned divisor) {
+  workload.blocks /= divisor;
+  workload.hosts /= divisor;
+  for (bench::Phase& phase : workload.phases) {
+    phase.rate /= divisor;
+    phase.absent_hosts = (phase.absent_hosts + divisor - 1) / divisor;
+  }
+  return workload;
+}
+
 std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& conditions,
                                const std::function<void(const PhaseFigures&)>& ended) {
   std::erase_if(workload.phases, [](const bench::Phase& phase) { return phase.rate == bench::kClosedLoop; });
   Run run{workload};
   std::deque<Player> players;
   join(run, players, conditions.reserves);
+  run.network.on_ring = [&](Head head, size_t device) {
+    // Only runs bring requests. The other rings are to wake agents, since those here beat so seldom.
+    if (std::ranges::none_of(workload.kinds, &bench::Kind::contiguous)) return;
+    for (uint32_t index = 0; index < players.size(); ++index) {
+      if (workload.head_of(index) == head) players[index].ring(device);
+    }
+  };
   const Task<> beating = beat(run).in_background();
   NoDisk disk;
   std::optional<manager::Manager> manager;
@@ -356,6 +380,8 @@ std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& condi
   if (conditions.shared_packets_per_second > 0) {
     run.network.shared_packet_time = Duration(1s) / conditions.shared_packets_per_second;
   }
+  run.network.stalls = conditions.stalls;
+  run.network.devices_share_a_core = conditions.devices_share_a_core;
   run.start = run.network.now();
   for (Player& player : players) player.call_when_due();
   std::vector<PhaseFigures> figures;

@@ -15,6 +15,8 @@ struct Conditions {
   bool reserves = false;                   // claims that pass `evict` are takes
   unsigned shared_packets_per_second = 0;  // that all workers together can send. 0 is no limit
   Ailment ailment{};                       // in the phase "ailing"
+  Stalls stalls{};
+  bool devices_share_a_core = false;  // so `packets_per_second` is for all of them
 };
 
 // Times, in order. A cache's grant is timed from its first try, over all its refusals and evictions.
@@ -22,6 +24,7 @@ struct Times : std::vector<Duration> {
   Duration percentile(double part) const {
     return empty() ? Duration{} : at(static_cast<size_t>(static_cast<double>(size()) * part));
   }
+  size_t within(Duration time) const { return std::ranges::upper_bound(*this, time) - begin(); }
 };
 
 struct KindFigures {
@@ -45,6 +48,9 @@ struct PhaseFigures {
   uint64_t packets = 0;
   uint64_t unanswered = 0;  // claims, at the end
 };
+
+// With that part of the pool, the hosts and all rates, so that each worker's lot stays the same.
+bench::Workload divided(bench::Workload workload, unsigned divisor);
 
 // It first fills the pool to the first phase's targets, with no queues. Closed-loop phases are left out.
 std::vector<PhaseFigures> play(

@@ -3,7 +3,7 @@
 import pytest
 
 from harness import wait_until
-from monitoring import address, get, problems, wait_ready
+from monitoring import address, get, has_problems, problems, wait_ready
 from sharing import start_with_a_stale_file
 
 
@@ -48,15 +48,17 @@ def test_replacements_get_the_edits_that_the_pool_has_followed(start_rack):
     assert copy.read_text() == two
 
 
-def test_health_names_a_device_that_admits_a_former_member(start_rack):
+def test_health_names_a_member_that_only_a_devices_file_has(start_rack):
     rack = start_rack()
     with (rack.top / "d0/cluster.toml").open("a") as file:
         file.write("share_cache = true\n")
-    wait_until(lambda: ("config-differs", "Device 0") in problems(rack))
+    wait_until(lambda: ("config-differs", "Host h0") in problems(rack))
 
 
 def test_a_manager_that_has_not_heard_of_a_new_member_raises_no_alert(configure):
     cluster, _ = start_with_a_stale_file(configure, 0, devices=1)
+    wait_until(lambda: "members" in (cluster.managers[0].disk / "policy.json").read_text())
     file = cluster.dir / "cluster.toml"
-    file.write_text(file.read_text().replace("share_cache = true", "share_cache = false"))
+    file.write_text(file.read_text().replace("share_cache = true\n", ""))
+    has_problems(cluster, ("config-differs", "Host host-1"))
     assert "config-differs" not in get(wait_ready(address(cluster, "manager")), "/metrics")[1]

@@ -70,6 +70,8 @@ CACHE = [
     "assert cache.clear() and cache.get(key) is None",
     "new = os.urandom(8); assert cache.set(new, b'own') and cache.get(new) == b'own'",
     "assert cache.set_many([(os.urandom(8), b'own'), (os.urandom(8), bytes(BLOCK))]) == [True, True]",
+    "new = os.urandom(8); assert cache.set_prefix([new], [b'own'], before=[key]) == 1"
+    "; assert cache.get_prefix_into([key, new], [into, bytearray(3)]) == 2 and into == b'kept'",
     "cache.count_misses(1); assert cache.stats().keeper_pid",
 ]
 

@@ -30,25 +30,43 @@ def make_package(folder, version):
     return folder / f"{version}.deb"
 
 
-@pytest.mark.release_only
-@pytest.mark.parametrize("language", ["en", "zh_CN", "ko", "ru"])
-def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is_removed(tmp_path, language):
+@pytest.fixture
+def root(tmp_path):
     root = tmp_path / "root"
     for folder in ("info", "updates"):
         (root / "var/lib/dpkg" / folder).mkdir(parents=True)
     (root / "var/lib/dpkg/status").touch()
     (root / "etc").mkdir()
+    return root
 
+
+def dpkg(root, *arguments, language="en"):
+    options = [f"--root={root}", f"--log={root.parent}/log", "--force-not-root,script-chrootless,bad-path"]
+    return run("dpkg", *options, *arguments, env={"LC_ALL": "C.UTF-8", "LANGUAGE": language}).stdout
+
+
+@pytest.mark.release_only
+def test_the_package_makes_its_folder_names_the_memory_that_it_leaves_and_purges_its_links(tmp_path, root):
+    dpkg(root, "--install", make_package(tmp_path, "0.6.0"))
+    assert (root / "var/lib/tenure").is_dir()
+    memory = root / "dev/shm/tenure-0123/device-0.memory"
+    wants = root / "etc/systemd/system/multi-user.target.wants"
+    for file in (memory, wants / "tenure-pool@0.service", wants / "ssh.service"):
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.touch()
+    assert str(memory) in dpkg(root, "--remove", "tenure")
+    assert len([*wants.iterdir()]) == 2
+    dpkg(root, "--purge", "tenure")
+    assert memory.exists() and [*wants.iterdir()] == [wants / "ssh.service"]
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("language", ["en", "zh_CN", "ko", "ru"])
+def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is_removed(
+    tmp_path, root, language
+):
     def libraries_after(*arguments):
-        force = "--force-not-root,script-chrootless,bad-path"
-        run(
-            "dpkg",
-            f"--root={root}",
-            f"--log={tmp_path}/log",
-            force,
-            *arguments,
-            env={"LC_ALL": "C.UTF-8", "LANGUAGE": language},
-        )
+        dpkg(root, *arguments, language=language)
         return {file.name.removeprefix("libtenure.so."): file.read_text() for file in root.glob(f"{LIB}/*")}
 
     libraries_after("--install", make_package(tmp_path, "0.3.0"))

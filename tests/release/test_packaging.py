@@ -1,9 +1,11 @@
 """What `cmake --install` and the Debian package give, used from outside the checkout."""
 
 import configparser
+import re
 import shlex
 import shutil
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +13,7 @@ from harness import BUILD, ROOT, Daemon, run, wait_until
 
 pytestmark = pytest.mark.release_only
 
+IPSEC_MB = Path("/usr/include/intel-ipsec-mb.h")
 PYTHON_JOB = """
 import tenure
 with tenure.connect() as worker, worker.claim(blocks=1) as claim:
@@ -56,6 +59,13 @@ def test_the_library_exports_only_its_own_names(prefix):
     symbols = run("nm", "--dynamic", "--defined-only", "--demangle", library).stdout.splitlines()
     assert any("tenure::connect" in symbol for symbol in symbols)
     assert [symbol for symbol in symbols if "tenure" not in symbol] == []
+
+
+@pytest.mark.skipif(not IPSEC_MB.exists(), reason="only x86-64 uses that library")
+def test_it_compiles_without_the_call_that_intel_ipsec_mb_2_dropped(tmp_path):
+    (tmp_path / IPSEC_MB.name).write_text(re.sub(r"\binit_mb_mgr_avx\b", "dropped", IPSEC_MB.read_text()))
+    folders = ["-isystem", tmp_path, "-I", ROOT / "src", "-I", ROOT / "include"]
+    run("g++", "-std=c++20", "-fsyntax-only", *folders, ROOT / "src/core/net/aead.cc", timeout=300)
 
 
 def test_the_package_names_its_libraries_and_makes_its_user(package, tmp_path):

@@ -9,11 +9,10 @@ import tenure
 from clocks import WallClock
 from faults import dead, paused
 from harness import BLOCK, TENURE, is_kept, kept_claim, run, wait_until, watch
-from releases import PREVIOUS, V0_4, build, programs_of
+from releases import PREVIOUS, V0_4, V0_5, build, programs_of
 from supervised import end_supervisor
 
 pytestmark = pytest.mark.release_only
-from_either = pytest.mark.parametrize("release", [PREVIOUS, V0_4])
 
 # Whole blocks, an unaligned write across blocks, a few bytes, and nothing at all.
 WRITES = [(0, 2 * BLOCK), (BLOCK - 1000, 70_001), (4097, 5), (0, 0)]
@@ -51,9 +50,8 @@ def claim_all(worker):
 
 @pytest.mark.timeout(1800)  # the first to run may have to build the previous release
 @pytest.mark.parametrize("order", ["devices before agents", "agents before devices"])
-@from_either
-def test_an_upgrade_loses_nothing(configure, transport, order, release):
-    previous, clock = build(release), WallClock()
+def test_an_upgrade_loses_nothing(configure, transport, order):
+    previous, clock = build(PREVIOUS), WallClock()
     with programs_of(previous):
         cluster = configure(hosts=3, devices=2, managers=2, transport=transport).start()
         cluster.tenure("quota", 2, "64MiB")
@@ -109,7 +107,7 @@ def test_either_release_sweeps_the_others_device_over_an_encrypted_link(configur
     config = cluster.dir / "cluster.toml"
     config.write_text("encrypt_loopback = true\n" + config.read_text())
     for daemon in getattr(cluster, old):
-        daemon.argv[0] = build(V0_4) / "bin" / "tenure"
+        daemon.argv[0] = build(PREVIOUS) / "bin" / "tenure"
     cluster.start()
     workers = [cluster.spawn_worker(head) for head in (0, 0, 1)]
     claims = [worker.claim(2000) for worker in workers]
@@ -123,7 +121,7 @@ def test_either_release_sweeps_the_others_device_over_an_encrypted_link(configur
 
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
-    old = build(V0_4)
+    old = build(PREVIOUS)
     cluster = configure(size="64MiB")
     cluster.devices[0].argv[0] = old / "bin" / "tenure"
     cluster.start()
@@ -140,7 +138,7 @@ def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_for_no_other(configure):
     cluster = configure().start()
-    with programs_of(build(V0_4)):
+    with programs_of(build(PREVIOUS)):
         late, bystander = cluster.spawn_worker(1), cluster.spawn_worker(1)
     fabric = tenure.Fabric(cluster.dir)
     cluster.connect(0).claim(4).give(1, "kv")
@@ -160,7 +158,7 @@ def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_fo
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstanding(configure):
     cluster = configure().start()
-    with programs_of(build(V0_4)):
+    with programs_of(build(PREVIOUS)):
         holder = cluster.spawn_worker(1)
     giver, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
     giver.claim(4).give(1, "kv")
@@ -172,14 +170,14 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
     wait_until(lambda: not fabric.list().releases)
 
 
-# Building a second release takes minutes. The short tests open its samples in docs/formats.
+# Building a release takes minutes. The short tests open its samples in docs/formats.
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(
     "release",
     [
         PREVIOUS,
         V0_4,
-        *(pytest.param(old, marks=pytest.mark.long) for old in ("ce9eb04", "6871616", "a4be0d3")),
+        *(pytest.param(old, marks=pytest.mark.long) for old in (V0_5, "ce9eb04", "6871616", "a4be0d3")),
     ],
 )
 def test_what_a_release_stored_opens(configure, release, tmp_path):
@@ -229,9 +227,8 @@ def test_what_a_release_stored_opens(configure, release, tmp_path):
 
 
 @pytest.mark.timeout(1800)
-@from_either
-def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure, release):
-    with programs_of(build(release)):
+def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure):
+    with programs_of(build(PREVIOUS)):
         cluster = configure().up()
     claim = kept_claim(cluster.connect(0))
     for number in (signal.SIGKILL, signal.SIGTERM):
@@ -248,8 +245,9 @@ def test_an_upgrade_spares_a_replaced_host_and_so_does_an_attempt_to_go_back(con
         cluster.tenure("silence", "--suspend", "1h")
         cluster.tenure("host", "replace", 0)
     cluster.reboot(0)
-    claim = kept_claim(cluster.connect(0, timeout=60))
-    for daemon in (cluster.managers[0], device):
+    with programs_of(build(PREVIOUS)):
+        claim = kept_claim(cluster.spawn_worker(0, timeout=60))
+    for daemon in (cluster.managers[0], device, *cluster.agents):
         daemon.stop()
         start_upgraded(daemon)
     assert is_kept(claim)
@@ -261,8 +259,15 @@ def test_an_upgrade_spares_a_replaced_host_and_so_does_an_attempt_to_go_back(con
 
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize("managers", [1, 2, 3])
-@pytest.mark.parametrize("order", ["managers devices agents", "devices managers agents"])
-@from_either
+@pytest.mark.parametrize(
+    ("release", "order"),
+    [
+        (PREVIOUS, "managers devices agents"),
+        (PREVIOUS, "devices managers agents"),
+        (V0_4, "managers+devices+agents"),
+        (V0_4, "devices+managers+agents"),
+    ],
+)
 def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, managers, order, release):
     with programs_of(build(release)):
         cluster = configure(hosts=3, devices=2, managers=managers).start()
@@ -273,11 +278,13 @@ def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, m
         if managers > (1 if release == V0_4 else 2):  # which a ban can do without
             cluster.managers[-1].kill()  # so that its disk lacks a ban
         cluster.tenure("ban", 2, "--timeout", "60s")
+    with programs_of(build(PREVIOUS)):
         written = write_claims(cluster.spawn_worker(0))
-    for kind in order.split():
-        for daemon in getattr(cluster, kind):
+    for step in order.split():
+        together = [daemon for kind in step.split("+") for daemon in getattr(cluster, kind)]
+        for daemon in together:
             daemon.kill()
-        for daemon in getattr(cluster, kind):
+        for daemon in together:
             start_upgraded(daemon)
         wait_until(lambda: cluster.tenure("status", check=False).stdout)
         wait_until(lambda: cluster.status()["unreachable"] == [])
@@ -293,10 +300,27 @@ def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, m
 
 
 @pytest.mark.timeout(1800)
-@pytest.mark.long
-@pytest.mark.parametrize("release", ["ce9eb04", "6871616"])
+@pytest.mark.parametrize(
+    "release", [V0_4, *(pytest.param(old, marks=pytest.mark.long) for old in (V0_5, "ce9eb04", "6871616"))]
+)
 def test_a_worker_from_before_the_previous_release_is_told_to_upgrade(configure, release):
     old, cluster = build(release), configure().start()
     with programs_of(old), pytest.raises(tenure.Unavailable, match="upgrade"):
         cluster.spawn_worker(0, timeout=2).claim(timeout=2)
     assert cluster.status()["owned"] == 0
+
+
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("release", [V0_4, pytest.param(V0_5, marks=pytest.mark.long)])
+def test_a_device_and_a_command_that_are_too_far_apart_both_say_what_to_do(configure, release):
+    old, cluster = build(release) / "bin" / "tenure", configure().start()
+    device = cluster.devices[0]
+    said = run(old, "status", "--dir", cluster.dir, check=False)
+    assert said.returncode != 0 and "upgrade the older one" in said.stdout + said.stderr
+    wait_until(lambda: "a program of 0.5.0 or earlier" in device.output.read_text())
+
+    device.stop()
+    device.wipe_memory()
+    device.argv[0] = old
+    device.start()
+    wait_until(lambda: "older one, to 0.5.1" in cluster.tenure("health", check=False).stdout)

@@ -2,8 +2,8 @@
 
 import pytest
 
-from harness import BLOCK, TENURE, wait_until
-from releases import V0_4, build, programs_of
+from harness import BLOCK, wait_until
+from releases import PREVIOUS, V0_4, build, programs_of, upgrade_at_once, upgrade_by_way_of_previous
 
 pytestmark = pytest.mark.release_only
 
@@ -34,29 +34,30 @@ def inserts(worker, count):
 
 
 @pytest.mark.timeout(1800)  # it may have to build the previous release
-def test_a_pool_at_its_budget_keeps_every_claim_and_byte_and_goes_on_storing(configure, transport):
+@pytest.mark.parametrize("steps", [upgrade_at_once, upgrade_by_way_of_previous])
+def test_a_pool_at_its_budget_keeps_every_claim_and_byte_and_goes_on_storing(configure, transport, steps):
     with programs_of(build(V0_4)):
         cluster = configure(hosts=3, size="64GiB", managers=2, transport=transport)
         cluster.set_config("device", 0, memory_budget=BACKED * BLOCK)
-        holder, old = (cluster.start().spawn_worker(0), cluster.spawn_worker(1))
+        cluster.start()
+    with programs_of(build(PREVIOUS)):
+        holder, old = (cluster.spawn_worker(0), cluster.spawn_worker(1))
     holder.execute(CACHE + "unwritten = worker.claim(5000)")
     old.execute(CACHE)
     assert inserts(holder, 16) == {"stored"}
     wait_until(lambda: "memory" in inserts(old, 1))
-    incarnations = [host["incarnations"] for host in cluster.status()["hosts"]]
+    with programs_of(build(V0_4)):
+        incarnations = [host["incarnations"] for host in cluster.status()["hosts"]]
 
-    for together in [cluster.managers, cluster.devices, *([agent] for agent in cluster.agents)]:
-        kept = old.execute("result = len(cache)")
-        assert [daemon.stop() for daemon in together] == [0] * len(together)
-        for daemon in together:
-            daemon.argv[0] = TENURE
-            daemon.start()
+    kept = old.execute("result = len(cache)")
+    for together in steps(cluster):
         cluster.wait_attached()
         wait_until(lambda kept=kept: cluster.status()["owned"] == 5000 + 16 + kept)
         assert all(each.execute("result = is_intact()") for each in (holder, old))
         if together is not cluster.managers:
             assert inserts(old, 20) == {"stored"}
-            assert old.execute("result = len(cache)") >= 40
+            kept = old.execute("result = len(cache)")
+            assert kept >= 40
 
     new = cluster.spawn_worker(2)
     new.execute(CACHE)

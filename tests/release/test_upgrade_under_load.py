@@ -7,25 +7,16 @@ import operator
 import pytest
 
 import tenure
-from harness import TENURE, wait_until
+from harness import wait_until
 from keepers import restart_keeper
 from lasting_load import value_of
-from releases import PREVIOUS, V0_4, build, programs_of
+from releases import PREVIOUS, build, programs_of, upgrade
 from supervised import end_supervisor
 
 pytestmark = [pytest.mark.release_only, pytest.mark.long, pytest.mark.timeout(1800)]
 
 BUSY, BANNED = 3, 3  # how many hosts, and the head after theirs
 TURNS = 30
-
-
-def restart_by_hand(cluster):
-    for together in [cluster.managers, *([daemon] for daemon in cluster.devices + cluster.agents)]:
-        assert [daemon.stop() for daemon in together] == [0] * len(together)
-        for daemon in together:
-            daemon.argv[0] = TENURE
-            daemon.start()
-        yield
 
 
 def restart_under_up(cluster):
@@ -62,15 +53,10 @@ def grants_in(log, head):
 
 
 @pytest.mark.parametrize("link", ["shm", "tcp", "encrypted"])
-@pytest.mark.parametrize(
-    ("restart", "managers"), [(restart_by_hand, 1), (restart_by_hand, 3), (restart_under_up, 2)]
-)
-@pytest.mark.parametrize("release", [PREVIOUS, V0_4])
-def test_a_busy_pool_loses_no_claim_byte_value_ban_or_record(
-    configure, monkeypatch, link, restart, managers, release
-):
+@pytest.mark.parametrize(("restart", "managers"), [(upgrade, 1), (upgrade, 3), (restart_under_up, 2)])
+def test_a_busy_pool_loses_no_claim_byte_value_ban_or_record(configure, monkeypatch, link, restart, managers):
     monkeypatch.delenv("TENURE_OVERCOMMIT")
-    with programs_of(build(release)):
+    with programs_of(build(PREVIOUS)):
         transport = "shm" if link == "shm" else "tcp"
         cluster = configure(hosts=BUSY + 1, size="8TiB", devices=2, managers=managers, transport=transport)
         config = cluster.dir / "cluster.toml"

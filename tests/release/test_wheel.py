@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BUILD, ROOT, run
+from harness import BUILD, ROOT, TENURE, run
 
 MAIN_JOB = """
 import sys, tenure, tenure.cache
@@ -35,20 +35,46 @@ def cached_compiler(folder):
     return {"CMAKE_CXX_COMPILER_LAUNCHER": str(launcher), "TMPDIR": str(folder)}
 
 
+def run_on_its_own_pool(venv, job, **outside):
+    """The environment's command runs the pool."""
+    folder = venv.parent / "pool"
+    try:
+        run(
+            venv / "bin/tenure",
+            "up",
+            "--dir",
+            folder,
+            "--hosts",
+            "1",
+            "--size",
+            "1GiB",
+            "--detach",
+            **outside,
+        )
+        return run(venv / "bin/python", "-c", job, folder, **outside).stdout
+    finally:
+        run(TENURE, "down", "--dir", folder, check=False)
+
+
 def users_machine(folder):
-    """An environment on PATH has another fmt, and pkg-config knows of no library that only daemons need."""
+    """An environment on PATH has another fmt, and pkg-config knows only the libraries that a wheel needs."""
     (folder / "bin").mkdir(parents=True)
     (folder / "lib/cmake/fmt").mkdir(parents=True)
     (folder / "lib/cmake/fmt/fmt-config.cmake").write_text('message(FATAL_ERROR "the wrong fmt")')
-    for name in ("libsodium", "libxxhash"):
-        (folder / f"{name}.pc").symlink_to(run("pkg-config", "--path", name).stdout.strip())
+    wanted = ["libsodium", "libxxhash", "libmicrohttpd", "prometheus-cpp-core"]
+    while wanted:
+        file = Path(run("pkg-config", "--path", name := wanted.pop()).stdout.split()[0])
+        if not (folder / file.name).exists():
+            (folder / file.name).symlink_to(file)
+            needs = run("pkg-config", "--print-requires-private", name).stdout
+            wanted += [line.split()[0] for line in needs.splitlines()]
     return {"PATH": f"{folder / 'bin'}:{os.environ['PATH']}", "PKG_CONFIG_LIBDIR": str(folder)}
 
 
 @pytest.mark.heavy
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)
-def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp_path):
+def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(tmp_path):
     repository = tmp_path / "repository"  # of the working tree, committed or not
     git = [
         "git",
@@ -70,7 +96,7 @@ def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp
     run(python, "-m", "pip", "wheel", "--no-cache-dir", f"git+file://{repository}", timeout=1500, **outside)
     (wheel,) = tmp_path.glob("tenure-*.whl")
     run(python, "-m", "pip", "install", wheel, **outside)
-    assert run(python, "-c", MAIN_JOB, configure().up().dir, **outside).stdout == "hello\n"
+    assert run_on_its_own_pool(tmp_path / "venv", MAIN_JOB, **outside) == "hello\n"
 
     mistake = "import tenure; tenure.connect().claim().read(0, 1) + 1"
     mypy = [sys.executable, "-m", "mypy", "--strict", "--python-executable", python, "-c", MAIN_JOB + mistake]
@@ -82,7 +108,7 @@ def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp
 @pytest.mark.heavy
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)
-def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_path):
+def test_an_sdist_is_built_outside_git_and_installs_as_editable(tmp_path):
     outside = {"env": {"PYTHONPATH": "", "PIP_NO_INDEX": "1", "GIT_DIR": str(tmp_path / "none")}}
     build = (
         "import sys; sys.path.append('python/backend'); import tenure_wheel as b; b.build_sdist(sys.argv[1])"
@@ -98,7 +124,7 @@ def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_p
     with (source / "python/tenure/__init__.py").open("a") as edited:
         edited.write("EDITED = True\n")
     job = MAIN_JOB.replace("tenure.__file__.startswith(sys.prefix)", "tenure.EDITED")
-    assert run(python, "-c", job, configure().up().dir, cwd=tmp_path, **outside).stdout == "hello\n"
+    assert run_on_its_own_pool(tmp_path / "venv", job, cwd=tmp_path, **outside) == "hello\n"
 
 
 @pytest.mark.release_only
@@ -125,6 +151,14 @@ def test_the_whole_wheel_runs_the_readme_with_only_the_systems_run_times(tmp_pat
             run(*shells[language], "-c", code, **outside)
     finally:
         run(venv / "bin/tenure", "down", "--dir", "cluster", check=False, **outside)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize(("goal", "installs"), [("wheel", False), ("package", False), ("test", True)])
+def test_make_installs_the_tests_packages_only_for_tests(goal, installs):
+    plan = run("make", "--dry-run", goal, cwd=ROOT, env={"MAKEFLAGS": ""}).stdout.replace("\\\n", " ")
+    groups = [line.split() for line in plan.splitlines() if line.startswith("scripts/setup")]
+    assert groups and any("test" in each for each in groups) == installs
 
 
 def test_the_stubs_name_all_that_the_module_has():

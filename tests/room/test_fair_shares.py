@@ -234,3 +234,17 @@ def test_nobody_is_asked_for_room_for_claims_above_a_device_or_a_share(configure
                 with pytest.raises(tenure.Refused):
                     prober.claim(blocks=blocks)
             assert requests.get(timeout=0.1) is None
+
+
+@pytest.mark.release_only
+def test_nobody_is_asked_for_room_for_claims_above_the_share_between_small_ones(configure):
+    cluster = configure(size="1GiB").start()
+    holder, prober = cluster.connect(1, cache=True), cluster.connect(0)
+    requests = holder.release_requests()
+    with holder.claim(blocks=400):
+        for _ in range(600):
+            prober.claim(blocks=1).release()
+            for blocks in 500, 400:
+                with pytest.raises(tenure.Refused):
+                    prober.claim(blocks=blocks)
+            assert requests.get(timeout=0.1) is None

@@ -31,19 +31,3 @@ def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster.tenure("quota", 0, "1GiB")
     cluster.managers[0].stop()
     assert isinstance(cluster.connect(0).claim_many([200])[0], tenure.Claim)
-
-
-@pytest.mark.xfail(
-    reason="beside small claims, hopeless ones count in a worker's want", raises=AssertionError
-)
-def test_nobody_is_asked_for_room_for_claims_above_the_share_between_small_ones(configure):
-    cluster = configure(size="1GiB").start()
-    holder, prober = cluster.connect(1, cache=True), cluster.connect(0)
-    requests = holder.release_requests()
-    with holder.claim(blocks=400):
-        for _ in range(600):
-            prober.claim(blocks=1).release()
-            for blocks in 500, 400:
-                with pytest.raises(tenure.Refused):
-                    prober.claim(blocks=blocks)
-            assert requests.get(timeout=0.1) is None

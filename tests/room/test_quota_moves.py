@@ -11,7 +11,7 @@ import pytest
 from evicting import Evicting
 from faults import paused
 from harness import BLOCK, wait_until
-from releases import V0_4, build
+from releases import PREVIOUS, build
 from unrefused import Stalls, Unrefused
 
 import tenure  # isort: skip
@@ -113,7 +113,7 @@ def test_no_take_within_the_quota_is_refused(under_quota):
 def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
     with Stalls(under_quota) as stalls:
         claim, held, calls = Unrefused(stalls), [], []
-        for blocks in sizes_within_quota(held, 5000):
+        for blocks in sizes_within_quota(held, 20_000):
             began = time.monotonic()
             held.append(claim(blocks))
             calls.append((began, time.monotonic()))
@@ -125,7 +125,7 @@ def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
 def test_on_devices_of_the_previous_release_a_cache_within_its_quota_renews(configure):
     cluster = configure(hosts=1, size="6GiB", devices=3)
     for device in cluster.devices:
-        device.argv[0] = build(V0_4) / "bin" / "tenure"
+        device.argv[0] = build(PREVIOUS) / "bin" / "tenure"
     worker = cluster.start().connect(0)
     cache = Evicting(worker, [worker.claim(512)])
     cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")

@@ -1,13 +1,40 @@
 # The model, the simulation and the planted bugs: see docs/contributors/verification.md.
 
+add_library(tenure_seeds STATIC runner.cc scheduler.cc)
+target_link_libraries(tenure_seeds PUBLIC tenure_base fmt::fmt nlohmann_json::nlohmann_json)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "/(runner|scheduler)\\.cc$")
 add_library(tenure_sim OBJECT ${sources})
 target_link_libraries(tenure_sim PUBLIC tenure_device tenure_worker tenure_agent tenure_manager tenure_audit
-                                        tenure_extents absl::hash nlohmann_json::nlohmann_json)
+                                        tenure_extents tenure_seeds absl::hash)
 target_compile_definitions(tenure_sim PRIVATE TENURE_FORMATS="${PROJECT_SOURCE_DIR}/docs/formats")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
 add_executable(tenure-sim)
 target_link_libraries(tenure-sim PRIVATE tenure_sim)
+
+# Processes share the index with no lock, so in these copies a thread can be stopped at every branch.
+set(stop_at_branches -O2 -fsanitize-coverage=trace-pc)
+add_library(tenure_stoppable_index STATIC ${PROJECT_SOURCE_DIR}/src/client/cache/index.cc
+                                          ${PROJECT_SOURCE_DIR}/src/client/cache/index_editor.cc)
+target_compile_options(tenure_stoppable_index PRIVATE ${stop_at_branches})
+target_link_libraries(tenure_stoppable_index PUBLIC tenure_cache)
+
+# It has all of `tenure` in it. A few functions are replaced: see cache/main.cc and cache/machine_facts.cc.
+file(GLOB sources CONFIGURE_DEPENDS cache/*.cc)
+add_library(tenure_cache_sim OBJECT ${sources})
+target_link_libraries(tenure_cache_sim PUBLIC tenure_seeds tenure_stoppable_index
+                                              $<TARGET_PROPERTY:tenure_cli,LINK_LIBRARIES>)
+target_sources(tenure_cache_sim INTERFACE $<TARGET_OBJECTS:tenure_cli>)
+target_link_options(tenure_cache_sim INTERFACE LINKER:--wrap=main)
+function(replace_function symbol replacement)
+  target_link_options(tenure_cache_sim INTERFACE LINKER:--wrap=${symbol},--defsym=__wrap_${symbol}=${replacement})
+endfunction()
+replace_function(_ZN6tenure9cpu_quotaERKNSt10filesystem7__cxx114pathE one_core)
+replace_function(_ZN6tenure6device14start_unmapperEv no_unmapper)
+replace_function(_ZN6tenure7cluster11list_memoryERKNS0_6ConfigEjRKNSt10filesystem7__cxx114pathE list_no_memory)
+add_executable(tenure-cache-sim)
+target_link_libraries(tenure-cache-sim PRIVATE tenure_cache_sim)
 
 # add_heavy_test(NAME JOBS COMMAND...): ctest starts it early, and leaves it a core for each job.
 function(add_heavy_test name jobs)
@@ -17,6 +44,7 @@ endfunction()
 
 if(TENURE_SANITIZE)
   add_heavy_test(simulation 4 tenure-sim --seeds 100)
+  add_heavy_test(cache_simulation 2 tenure-cache-sim --seeds 6)
   return()
 endif()
 if(TENURE_NARROW)
@@ -35,9 +63,15 @@ add_heavy_test(simulation_many_devices 4 tenure-sim --many-devices --seeds 100)
 add_heavy_test(simulation_many_full_devices 2
                tenure-sim --many-devices --only-full-pool --also 100,372,587,598,618,883,885 --seeds 1)
 add_heavy_test(simulation_outages 2 tenure-sim --only-outages --seeds 300)
+add_heavy_test(cache_simulation 2 tenure-cache-sim --seeds 40 --counts)
+add_heavy_test(cache_simulation_replays 2 tenure-cache-sim --first 41 --seeds 6 --twice)
+add_heavy_test(cache_simulation_rules 2 tenure-cache-sim --rules --seeds 20 --counts)
+add_heavy_test(cache_simulation_tenants 2 tenure-cache-sim --tenants --seeds 8)
+add_test(NAME cache_simulation_long COMMAND tenure-cache-sim --seeds 5000 --counts)
 add_test(NAME simulation_long COMMAND tenure-sim --seeds 200000 --counts)
 add_test(NAME simulation_many_devices_long COMMAND tenure-sim --many-devices --seeds 5000)
-set_tests_properties(simulation_long simulation_many_devices_long PROPERTIES LABELS long TIMEOUT 14400)
+set_tests_properties(simulation_long simulation_many_devices_long cache_simulation_long
+                     PROPERTIES LABELS long TIMEOUT 14400)
 
 set(build narrow)
 if(NOT TENURE_NARROW)
@@ -63,7 +97,14 @@ foreach(bug IN LISTS bugs)
   add_executable(${name} EXCLUDE_FROM_ALL ${name}.cc)
   target_compile_options(${name} PRIVATE -w -O1)
   add_dependencies(planted ${name})
-  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_4})
+  string(FIND ${CMAKE_MATCH_2} src/client/cache/ cache_at)
+  if(cache_at EQUAL 0)
+    string(FIND ${CMAKE_MATCH_2} src/client/cache/index index_at)
+    target_compile_options(${name} PRIVATE "$<$<EQUAL:${index_at},0>:${stop_at_branches}>")
+    target_link_libraries(${name} PRIVATE tenure_cache_sim)
+    add_test(NAME ${name} COMMAND ${name} --also ${CMAKE_MATCH_4} --seeds 2000 --jobs 2
+                                  --control $<TARGET_FILE:tenure-cache-sim> --until "${CMAKE_MATCH_5}")
+  elseif(NOT EXISTS ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_4})
     target_link_libraries(${name} PRIVATE tenure_sim)
     add_test(NAME ${name} COMMAND ${name} --also ${CMAKE_MATCH_4} --seeds 50000 --jobs 2 --control $<TARGET_FILE:tenure-sim>
                                   --until "${CMAKE_MATCH_5}")

@@ -50,11 +50,11 @@ class FullPool {
   explicit FullPool(Stage& stage)
       : stage_(stage), scheduler_(stage.scheduler), chance_(stage.chance), world_(stage.world) {}
 
-  void play() {
+  void play(std::optional<Scene> only) {
     const std::vector<User*> able = stage_.able_users();
     const bool managed = std::ranges::any_of(stage_.cast.managers, &ManagerHost::running);
     if (able.empty() || !managed || !stage_.all_grant() || world_.blocks < kSmallestSharedPool ||
-        chance_.one_in(4))
+        (!only && chance_.one_in(4)))
       return;
     User& first = *chance_.pick(able);
     User& late = *chance_.pick(able);
@@ -63,11 +63,11 @@ class FullPool {
     stage_.await_calls();
     if (stage_.on_offer()) return;
 
-    const uint64_t scene = chance_.below(4);
-    if (scene == 0) share_steadily();
-    if (scene == 1) wait_for_room(first, late);
-    if (scene == 1) wait_for_a_run(first, late);
-    if (scene > 1) join(first, late);
+    const Scene scene = only ? *only : std::min(static_cast<Scene>(chance_.below(4)), Scene::kJoin);
+    if (scene == Scene::kSteady) share_steadily();
+    if (scene == Scene::kWait) wait_for_room(first, late);
+    if (scene == Scene::kWait) wait_for_a_run(first, late);
+    if (scene == Scene::kJoin) join(first, late);
     for (User* user : stage_.users()) user->close_reserve();
     stage_.await_calls();
     claim_after_the_rivals(*chance_.pick(able));
@@ -276,6 +276,6 @@ class FullPool {
 
 }  // namespace
 
-void share_a_full_pool(Stage& stage) { FullPool(stage).play(); }
+void share_a_full_pool(Stage& stage, std::optional<Scene> only) { FullPool(stage).play(only); }
 
 }  // namespace tenure::sim

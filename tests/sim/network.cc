@@ -37,6 +37,14 @@ class ClientEnd final : public Link {
 void Network::add(Server& server) {
   servers_.push_back(&server);
   server.ring = [this, &server](std::optional<Head> head) { ring(server, head); };
+  server.tell = [this, &server] { tell(server); };
+  server.has_worker = [this, &server](Head head, Incarnation incarnation) {
+    return std::ranges::any_of(connections_, [&](const auto& connection) {
+      const Identity& who = connection->credential.identity;
+      return connection->server == &server && connection->session && who.role == Role::kWorker &&
+             who.head == head && who.incarnation == incarnation;
+    });
+  };
 }
 
 Pid Network::enlist(Process& process) {
@@ -55,7 +63,7 @@ std::unique_ptr<Link> Network::dial(Process& process, const Endpoint& endpoint, 
   connection->server = servers_.at(std::stoul(endpoint.address));
   connection->route = &route(process.machine, connection->server->index);
   connection->credential = credential;
-  connection->hail = {observer.greeting(), connection->server->clock(), connection->server->features()};
+  connection->hail = {observer.greeting(), connection->server->clock()};
   if (const auto cloned = cloned_.find(process.pid); cloned != cloned_.end()) {
     Greeting& own = connection->hail.greeting;
     for (const auto& [identity, greeting] : cloned->second) {
@@ -198,6 +206,14 @@ void Network::drop_all(const Server& server, bool audibly) {
     if (scheduler_.chance.one_in(2)) connection->pipe(Way::kDown).messages.clear();
     if (audibly) send(*connection, Way::kDown, {Kind::kClose});
     drop(*connection);
+  }
+}
+
+void Network::tell(const Server& server) {
+  for (const auto& connection : connections_) {
+    if (connection->server != &server || !connection->session) continue;
+    if (const News news = connection->session->news.for_event(); news.any())
+      send(*connection, Way::kDown, {Kind::kFrame, {}, {.status = Status::kRung, .news = news}});
   }
 }
 

@@ -92,6 +92,7 @@ class Network {
   void to_client(Connection& connection, const Message& message);
 
   void ring(const Server& server, std::optional<Head> head);
+  void tell(const Server& server);
 
   Scheduler& scheduler_;
   std::vector<Server*> servers_;

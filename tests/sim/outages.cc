@@ -46,8 +46,20 @@ class Outages {
 
   void insert(BlockCount blocks, uint64_t most_victims, bool surely = true) {
     const uint64_t before = user_.tally().evictions;
+    // The limits allow for two victims where it is served. The scene's own small claims may need more.
+    std::map<size_t, std::pair<uint64_t, BlockCount>> needed;
+    uint64_t more = 0;
+    user_.on_victim = [&](size_t device, BlockCount freed) {
+      auto& [count, sum] = needed[device];
+      if (sum >= blocks) return;
+      ++count;
+      sum += freed;
+      if (sum >= blocks) more = std::max(more, beyond(count, 2));
+    };
     user_.insert_one(blocks, surely);
     stage_.await_calls();
+    user_.on_victim = nullptr;
+    most_victims += more;
     if (const uint64_t victims = user_.tally().evictions - before; victims > most_victims) {
       scheduler_.fail("outage: an insert of {} blocks ended {} claims, not {}", blocks, victims,
                       most_victims);

@@ -45,6 +45,13 @@ class Scenario : Stage {
     }
   }
 
+  void run_scene(Scene scene) {
+    if (world.heads < 2 || world.blocks < kSmallestSharedPool) return;
+    storm();
+    settle();
+    if (!scheduler.failed()) sim::share_a_full_pool(*this, scene);
+  }
+
   void run_outages() {
     if (world.blocks < kSmallestSharedPool) return;
     storm();
@@ -283,6 +290,10 @@ class Scenario : Stage {
 void run_scenario(Scheduler& scheduler, bool only_full_pool, bool only_outages, bool many_devices) {
   if (only_outages) return Scenario(scheduler, Plot::kFullPool, many_devices).run_outages();
   Scenario(scheduler, only_full_pool ? Plot::kFullPool : draw_plot(scheduler.chance), many_devices).run();
+}
+
+void run_scene(Scheduler& scheduler, Scene scene, bool many_devices) {
+  Scenario(scheduler, Plot::kFullPool, many_devices).run_scene(scene);
 }
 
 }  // namespace tenure::sim

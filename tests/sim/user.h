@@ -61,6 +61,7 @@ class User {
     uint64_t evictions = 0;
   };
   const Tally& tally() const { return tally_; }
+  std::function<void(size_t device, BlockCount blocks)> on_victim;
 
   const Head head;
   Process process;

@@ -98,6 +98,8 @@ void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::In
 
 void User::judge_order(const Wish& wish, Asking& asked, Time began, Result<worker::Handle>& result) {
   judge_answer(wish.request, asked, began, result);
+  if (wish.surely && world_.now() > began + wish.timeout * 3 / 4)
+    world_.scheduler.count("claims that had to be granted, and took most of their time");
   if (wish.surely && !result.ok()) {
     world_.scheduler.fail("promise 9: {} was told: {}", process.name, result.error().what());
   }
@@ -197,6 +199,7 @@ void User::drop(const ClaimRef& claim, bool evicted) {
   world_.scheduler.trace("{} {} claim {}", process.name, evicted ? "evicts" : "drops", claim->handle->id);
   world_.scheduler.count(evicted ? "claims evicted" : "claims dropped");
   const BlockCount blocks = let_go(claim).size();
+  if (evicted && on_victim) on_victim(claim->handle->tenancy->device, blocks);
   evicted ? ++tally_.evictions : tally_.let_go += blocks;
   if (core_.stock().drop({.holding = worker::Handle(claim->handle).detach(), .evicted = evicted}).wake)
     wake_middle();

@@ -6,6 +6,7 @@ target_compile_definitions(control_speed PRIVATE TENURE_PROGRAM="$<TARGET_FILE:t
 add_dependencies(control_speed tenure_cli)
 tenure_test_program(library_speed library.cc tenure_library)
 tenure_test_program(take_speed take.cc tenure_library)
+tenure_test_program(insert_speed insert.cc tenure fmt::fmt)
 
 # For python/bench/data_speed.py.
 tenure_test_program(value_mover value_mover.cc tenure)

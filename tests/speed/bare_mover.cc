@@ -21,6 +21,12 @@ class BareMover : public speed::Mover {
 
   void write(size_t index, std::span<std::byte> value) override { move(Direction::kWrite, index, value); }
   void read(size_t index, std::span<std::byte> value) override { move(Direction::kRead, index, value); }
+  void read_many(size_t first, size_t size, std::span<std::byte> values) override {
+    std::vector<Piece> pieces;
+    for (size_t at = 0; at < values.size(); at += size)
+      pieces.push_back({first * size + at, values.subspan(at, size)});
+    store_->move(Direction::kRead, pieces);
+  }
 
  private:
   void move(Direction direction, size_t index, std::span<std::byte> value) {

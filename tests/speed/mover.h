@@ -3,6 +3,7 @@
 //
 //   prepare SIZE COUNT   answered with the pid of a process that works for this one, or 0
 //   write, read          answered with the seconds that they took
+//   load FIRST END EACH  the same as read for those values, so many in each call
 #pragma once
 
 #include <sys/mman.h>
@@ -22,6 +23,9 @@ class Mover {
   virtual uint64_t helper_pid() { return 0; }
   virtual void write(size_t index, std::span<std::byte> value) = 0;
   virtual void read(size_t index, std::span<std::byte> value) = 0;
+  virtual void read_many(size_t first, size_t size, std::span<std::byte> values) {
+    for (size_t at = 0; at < values.size() / size; ++at) read(first + at, values.subspan(at * size, size));
+  }
 
   // Until its input ends.
   void obey(int memory_file) {
@@ -39,11 +43,19 @@ class Mover {
         std::cout << helper_pid() << std::endl;
         continue;
       }
-      const bool writes = step == "write";
+      size_t first = 0;
+      size_t end = count;
+      size_t each = 1;
+      if (step == "load") std::cin >> first >> end >> each;
       const auto began = std::chrono::steady_clock::now();
-      for (size_t index = 0; index < count; ++index) {
-        writes ? write(index, memory.subspan(index * size, size))
-               : read(index, memory.subspan(length / 2 + index * size, size));
+      for (size_t index = first; index < end; index += each) {
+        const std::span values =
+            memory.subspan((step == "write" ? 0 : length / 2) + index * size, each * size);
+        if (step == "load") {
+          read_many(index, size, values);
+        } else {
+          step == "write" ? write(index, values) : read(index, values);
+        }
       }
       std::cout << std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count()
                 << std::endl;

@@ -1,5 +1,7 @@
-// `value_mover c++|c|cache DIR MEMORY_FD`: see mover.h. It uses only the installed headers, so that it builds
-// with earlier releases too.
+// `value_mover c++|c|cache|holder|asker DIR MEMORY_FD`: see mover.h. It uses only the installed headers, so
+// that it builds with earlier releases too.
+#include <algorithm>
+
 #include "mover.h"
 #include "tenure/cache.h"
 #include "tenure/tenure_c.h"
@@ -89,6 +91,37 @@ class CacheMover : public Mover {
   size_t size_ = 0;
 };
 
+// Of a shared cache. The holder's host has the values.
+class MemberMover : public Mover {
+ public:
+  MemberMover(const char* directory, unsigned head)
+      : cache_({.directory = directory,
+                .head = head,
+                .name_space = "c++",
+                .timeout = kDefaultTimeout,
+                .shared = true}) {}
+
+  void write(size_t index, std::span<std::byte> value) override {
+    if (!cache_.set(std::to_string(index), value)) throw std::runtime_error("a set failed");
+  }
+  void read(size_t index, std::span<std::byte> value) override { read_many(index, value.size(), value); }
+  void read_many(size_t first, size_t size, std::span<std::byte> values) override {
+    std::vector<CacheGet> gets(values.size() / size);
+    std::vector<std::string> keys(gets.size());
+    std::vector<std::span<std::byte>> rooms(gets.size());
+    for (size_t at = 0; at < gets.size(); ++at) {
+      keys[at] = std::to_string(first + at);
+      rooms[at] = values.subspan(at * size, size);
+      gets[at] = {.key = keys[at], .parts = {&rooms[at], 1}};
+    }
+    cache_.get_many(gets);
+    if (!std::ranges::all_of(gets, &CacheGet::loaded)) throw std::runtime_error("a get missed");
+  }
+
+ private:
+  Cache cache_;
+};
+
 }  // namespace
 }  // namespace tenure::speed
 
@@ -99,4 +132,6 @@ int main(int argc, char** argv) {
   if (way == "c++") tenure::speed::CppMover(argv[2]).obey(memory);
   if (way == "c") tenure::speed::CMover(argv[2]).obey(memory);
   if (way == "cache") tenure::speed::CacheMover(argv[2]).obey(memory);
+  if (way == "holder" || way == "asker")
+    tenure::speed::MemberMover(argv[2], way == "asker" ? 1 : 0).obey(memory);
 }

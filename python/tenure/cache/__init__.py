@@ -17,7 +17,7 @@ from tenure import _native
 from tenure._types import Buffer, StrPath
 from tenure.cache import _options
 
-__all__ = ["Cache", "Stats"]
+__all__ = ["Cache", "NamespaceStats", "Stats"]
 
 Key = str | bytes
 
@@ -29,8 +29,19 @@ runpy.run_module("tenure.cache", run_name="__main__")"""
 _native.set_keeper_command([*map(os.fsencode, [sys.executable or "", "-P", "-c", _RUN, str(_IMPORT_PATH)])])
 
 
+class NamespaceStats(NamedTuple):
+    """What one namespace has on this host. The counts are of all the host's processes, and outlast them."""
+
+    values: int
+    bytes: int
+    coldest_s: float  # since the last use of the value that has been idle longest
+    hits: int
+    misses: int
+    evictions: int
+
+
 class Stats(NamedTuple):
-    """Of the host's whole cache, in all namespaces, except for `capacity`, which is this namespace's."""
+    """Of the host's whole cache, except for `capacity` and `namespace`, which are this namespace's."""
 
     values: int
     value_bytes: int
@@ -40,6 +51,7 @@ class Stats(NamedTuple):
     misses: int
     evictions: int
     keeper_pid: int
+    namespace: NamespaceStats
 
 
 class Cache:
@@ -90,14 +102,14 @@ class Cache:
 
     def set(self, key: Key, value: Buffer) -> bool:
         """Stores a contiguous buffer, or a list of them end to end. True once the whole host can get it."""
-        return self._open().set_many([key], [value], b"", b"")[0]
+        return self._open().set_many([key], [value], b"", b"", None)[0]
 
     def get(self, key: Key) -> bytes | None:
         return self._open().get(key)
 
     def get_into(self, key: Key, buffer: Buffer) -> int | None:
         """Fills the start of `buffer`, and returns the value's size. A miss may leave zeros in it."""
-        return self._open().get_many_into([key], [buffer], False)[0]
+        return self._open().get_many_into([key], [buffer], False, None)[0]
 
     def exists(self, key: Key) -> bool:
         """This does not count as a use of the value."""
@@ -124,7 +136,9 @@ class Cache:
         last key by default, and the first group that comes `after` it.
         """
         pairs = list(items.items() if isinstance(items, Mapping) else items)
-        return self._open().set_many([key for key, _ in pairs], [value for _, value in pairs], group, after)
+        return self._open().set_many(
+            [key for key, _ in pairs], [value for _, value in pairs], group, after, None
+        )
 
     def get_many(self, keys: Iterable[Key]) -> list[bytes | None]:
         return self._open().get_many(_listed(keys))
@@ -133,7 +147,21 @@ class Cache:
         self, keys: Iterable[Key], buffers: Iterable[Buffer], *, exact: bool = False
     ) -> list[int | None]:
         """A value too large for its buffer is a ValueError. With `exact`, any other size is a miss."""
-        return self._open().get_many_into(_listed(keys), list(buffers), exact)
+        return self._open().get_many_into(_listed(keys), list(buffers), exact, None)
+
+    def set_prefix(self, keys: Iterable[Key], values: Iterable[Buffer], *, before: Iterable[Key] = ()) -> int:
+        """Stores a prompt's pages, given first to last, and returns how many leading ones it stored.
+
+        No page is of use without all those before it, so the prompt is evicted from its end, and kept on one
+        device. `before` are the keys of its earlier pages, if the call begins midway.
+        """
+        return _leading(self._set_pages(keys, values, before))
+
+    def get_prefix_into(
+        self, keys: Iterable[Key], buffers: Iterable[Buffer], *, before: Iterable[Key] = ()
+    ) -> int:
+        """How many leading pages it loaded. Each must fill its buffer. The later buffers may change too."""
+        return _leading(self._get_pages(keys, buffers, before))
 
     def exists_many(self, keys: Iterable[Key]) -> list[bool]:
         return self._open().exists_many(_listed(keys))
@@ -160,7 +188,7 @@ class Cache:
     def stats(self) -> Stats | None:
         """None if the keeper is out of reach."""
         fields = self._open().stats()
-        return Stats(*fields) if fields else None
+        return Stats._make([*fields[:-1], NamespaceStats(*fields[-1])]) if fields else None
 
     def close(self) -> None:
         """The values stay. The process's slot is given up with its last cache."""
@@ -173,10 +201,28 @@ class Cache:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _set_pages(
+        self,
+        keys: Iterable[Key],
+        values: Iterable[Buffer],
+        before: Iterable[Key],
+        group: Key = b"",
+        after: Key = b"",
+    ) -> list[bool]:
+        return self._open().set_many(_listed(keys), list(values), group, after, _listed(before))
+
+    def _get_pages(self, keys: Iterable[Key], buffers: Iterable[Buffer], before: Iterable[Key]) -> list[bool]:
+        sizes = self._open().get_many_into(_listed(keys), list(buffers), True, _listed(before))
+        return [size is not None for size in sizes]
+
     def _open(self) -> _native.Cache:
         if (cache := self._cache) is None:
             raise ValueError("the cache is closed")
         return cache
+
+
+def _leading(outcomes: list[bool]) -> int:
+    return [*outcomes, False].index(False)
 
 
 def _listed(keys: Iterable[Key]) -> list[Key]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import hashlib
 import itertools
 import os
@@ -14,9 +15,9 @@ from pathlib import Path
 from typing import Any
 
 from tenure._native import MAX_CACHE_KEY_BYTES
+from tenure._threads import Threads
 from tenure.cache import Key, _options
 from tenure.plugins import (
-    Threads,
     cache_options,
     call_in_forked_children,
     check_names,
@@ -30,21 +31,26 @@ Completion = tuple[int, bool, str, list[bool] | None]
 _Outcome = tuple[bool, str, list[bool] | None]
 
 _RANK_AND_GROUP = re.compile(r"@[0-9a-f]{8}@(?:[0-9a-f]{1,7}@)?")
+_MOST_OPEN = 256  # of the salts' namespaces. One that is closed keeps its values
 
 _os: Any = os  # Debian 12's mypy knows nothing of eventfd
 
 
 class Connector:
-    """`options` are those of `Cache`. A batch's buffers are in use until its completion is ready."""
+    """`options` are those of `Cache`. A batch's buffers are in use until its completion is ready.
+
+    With `namespace_per_salt`, a key that has a cache salt goes to the namespace NAMESPACE/SALT.
+    """
 
     def __init__(
         self,
         num_workers: int | str | None = None,
         namespace: str | None = None,
         no_adapters: bool | str | None = None,
+        namespace_per_salt: bool | str | None = None,
         **options: Any,
     ) -> None:
-        check_names(options, ["num_workers", "no_adapters"], "adapter_params")
+        check_names(options, ["num_workers", "no_adapters", "namespace_per_salt"], "adapter_params")
         weights, threads = weights_namespace(namespace, "adapter_params"), thread_count(num_workers)
         has_none = no_adapters is not None and _options.flag("no_adapters", no_adapters)
         if not has_none and _keys_ignore_adapters():
@@ -53,7 +59,14 @@ class Connector:
                 'upgrade LMCache to 0.5.8 or later, or if no request has one, add "no_adapters": true to '
                 "adapter_params"
             )
-        self._cache = PromptCache(_tokens_of, namespace=weights, **cache_options(options))
+        self._by_salt = namespace_per_salt is not None and _options.flag(
+            "namespace_per_salt", namespace_per_salt
+        )
+        open_cache = functools.partial(PromptCache, _tokens_of, **cache_options(options))
+        self._cache = open_cache(namespace=weights)
+        self._salted = functools.lru_cache(_MOST_OPEN)(
+            lambda salt: open_cache(namespace=_short(f"{weights}/{salt}"))
+        )
         self._threads = Threads(threads, "tenure-lmcache")
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two
@@ -66,35 +79,35 @@ class Connector:
         return self._bell
 
     def submit_batch_get(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        wanted, views = [*map(_short, keys)], list(memoryviews)
+        wanted, views = list(keys), list(memoryviews)
 
         def get() -> _Outcome:
-            loaded = self._cache.load(wanted, views)
+            loaded = self._in_namespaces(PromptCache.load, wanted, views)
             # Some versions of LMCache ignore the list, and take success to mean that every buffer was filled.
             return *_verdict(loaded.count(False), "found"), loaded
 
         return self._submit(get)
 
     def submit_batch_set(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        given, views = [*map(_short, keys)], list(memoryviews)
-        return self._submit(lambda: (*_verdict(self._cache.store(given, views).count(False), "stored"), None))
+        store = functools.partial(self._in_namespaces, PromptCache.store, list(keys), list(memoryviews))
+        return self._submit(lambda: (*_verdict(store().count(False), "stored"), None))
 
     def submit_batch_exists(self, keys: list[str]) -> int:
-        wanted = [*map(_short, keys)]
+        wanted = list(keys)
 
-        def exists() -> _Outcome:
+        def exists(cache: PromptCache, some: list[Key]) -> list[bool]:
             # LMCache loads what it has looked up, so those values should be the last to be evicted.
-            found = self._cache.find(wanted)
-            self._cache.count_misses(found.count(False))
-            return True, "", found
+            found = cache.find(some)
+            cache.count_misses(found.count(False))
+            return found
 
-        return self._submit(exists)
+        return self._submit(lambda: (True, "", self._in_namespaces(exists, wanted)))
 
     def submit_batch_delete(self, keys: list[str]) -> int:
-        unwanted = [*map(_short, keys)]
+        unwanted = list(keys)
 
         def delete() -> _Outcome:
-            found = self._cache.delete_many(unwanted)
+            found = self._in_namespaces(PromptCache.delete_many, unwanted)
             # LMCache lowers its count of usage only for True, so that is said of an evicted key too.
             return *_verdict(found.count(None), "deleted"), [each is not None for each in found]
 
@@ -110,12 +123,29 @@ class Connector:
     def close(self) -> None:
         """Waits for the batches that have begun, and drops the rest."""
         self._threads.shutdown()
+        self._salted.cache_clear()
         self._cache.close()
         with self._lock:
             self._ready = []
             if self._bell >= 0:
                 os.close(self._bell)
             self._bell = -1
+
+    def _in_namespaces(
+        self, call: Callable[..., list[Any]], keys: list[str], *views: list[memoryview]
+    ) -> list[Any]:
+        """Calls it for each salt's keys and their buffers, and returns the outcomes in the keys' order."""
+        if not self._by_salt or any(len(each) != len(keys) for each in views):  # the call refuses the latter
+            return call(self._cache, [*map(_short, keys)], *views)
+        places: dict[str, list[int]] = {}
+        for at, key in enumerate(keys):
+            places.setdefault(_salt_of(key), []).append(at)
+        outcomes: dict[int, Any] = {}
+        for salt, some in places.items():
+            cache = self._salted(salt) if salt else self._cache
+            own = [_short(keys[at]) for at in some], *([each[at] for at in some] for each in views)
+            outcomes.update(zip(some, call(cache, *own), strict=True))
+        return [outcomes[at] for at in range(len(keys))]
 
     def _forget_parent(self) -> None:
         self._lock, self._ready = threading.Lock(), []
@@ -155,6 +185,11 @@ def _short(key: Key) -> Key:
 def _tokens_of(key: Key) -> Key:
     """A key is the model, the rank, perhaps a group of layers, and then the hash of the tokens."""
     return _RANK_AND_GROUP.sub("@", key, 1) if isinstance(key, str) else key
+
+
+def _salt_of(key: str) -> str:
+    """It follows the hash of the tokens, and tags may follow it."""
+    return [*str(_tokens_of(key)).split("@"), "", ""][2]
 
 
 def _new_bell() -> int:

@@ -16,12 +16,10 @@ REMEMBERED = 1 << 16  # keys, of the latest lookups
 
 
 class PromptCache(Cache):
-    """Evicts a prompt from its tail, since no stack can use a page without all those before it.
+    """`set_prefix` and `get_prefix_into` for stacks, which want each page's outcome, and may not say which
+    pages came before. Those are then taken from a recent lookup.
 
-    The keys of each call are in a prompt's order. It uses them from the last to the first, and then uses the
-    pages before them: those of `before`, or else those that came before them in a recent lookup.
-
-    It also keeps a prompt on one device. `tokens_of` gives the part of a key that all ranks have in common.
+    It keeps all ranks' pages on one device. `tokens_of` gives the part of a key that they have in common.
     """
 
     def __init__(self, tokens_of: Callable[[Key], Key] = lambda key: key, **options: Any) -> None:
@@ -33,7 +31,8 @@ class PromptCache(Cache):
 
     def find(self, keys: Sequence[Key], before: Sequence[Key] = ()) -> list[bool]:
         found = self.touch_many(keys[::-1])[::-1]
-        self._touch_head(keys, before)
+        if head := self._head(keys, before):
+            self.touch_many(head[::-1])
         with self._lock:
             for key, previous in itertools.pairwise(reversed(keys)):
                 self._previous[key] = previous
@@ -43,9 +42,7 @@ class PromptCache(Cache):
         return found
 
     def load(self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = ()) -> list[bool]:
-        sizes = self.get_many_into(keys[::-1], pages[::-1], exact=True)
-        self._touch_head(keys, before)
-        return [size is not None for size in reversed(sizes)]
+        return self._get_pages(keys, pages, self._head(keys, before))
 
     def store(
         self,
@@ -55,27 +52,21 @@ class PromptCache(Cache):
         beside: Key = b"",
     ) -> list[bool]:
         """The pages join the batch that ended with the tokens `beside`, or else the one before them."""
-        head = self._touch_head(keys, before)  # or the room for the tail might come from the head
+        head = self._head(keys, before)
         group = self._tokens_of(keys[-1]) if keys else b""
         own = self._tokens_of(keys[0]) if keys else b""  # other ranks' pages may come just before it
-        after = beside or next((tokens for tokens in map(self._tokens_of, head) if tokens != own), b"")
-        stored = self.set_many(zip(reversed(keys), reversed(pages), strict=True), group=group, after=after)
-        self._touch_head(keys, before)
-        return stored[::-1]
+        after = beside or next((tokens for tokens in map(self._tokens_of, head[::-1]) if tokens != own), b"")
+        return self._set_pages(keys, pages, head, group, after)
 
     def _forget_parent(self) -> None:
         self._lock = threading.Lock()
 
-    def _touch_head(self, keys: Sequence[Key], before: Sequence[Key]) -> Sequence[Key]:
-        head = before[::-1] if before or not keys else self._remembered_before(keys[0])
-        if head:
-            self.touch_many(head)
-        return head
-
-    def _remembered_before(self, key: Key) -> list[Key]:
-        """The nearest first."""
+    def _head(self, keys: Sequence[Key], before: Sequence[Key]) -> Sequence[Key]:
+        if before or not keys:
+            return before
+        key = keys[0]
         head: dict[Key, None] = {}
         with self._lock:
             while (previous := self._previous.get(key)) is not None and previous not in head:
                 head[key := previous] = None
-        return [*head]
+        return [*reversed(head)]

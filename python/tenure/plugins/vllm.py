@@ -8,18 +8,20 @@ import itertools
 import os
 import sys
 import time
+import traceback
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future, wait
+from types import FrameType
 from typing import Any
 
 from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # type: ignore[import]
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
+from tenure._threads import Threads
 from tenure.cache import _options
 from tenure.plugins import (
-    Threads,
     cache_options,
     call_in_forked_children,
     check_names,
@@ -43,6 +45,8 @@ _POSITION_FIELDS = (
     *("rope_parameters", "rope_scaling", "rope_theta", "partial_rotary_factor"),
     *("max_position_embeddings", "sliding_window"),
 )
+# A reset reaches drain_jobs() through all of these. One is enough, should vLLM rename the others.
+_RESETS = ("_reset_caches", "reset_prefix_cache", "reset_cache")
 _MOST_REQUESTS = 4096  # that are remembered, should vLLM not say when they finish
 
 
@@ -86,6 +90,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._memory = primary_kv_view.cast("B")
         weights = weights_namespace(namespace, "the tier's config")
         self._format = digest(weights, self._chunk_bytes, *_model(), _layout(offloading_spec, order)).encode()
+        self._weight_version = _weight_version()
+        self._version = self._weight_version()
         self._cache = PromptCache(namespace=weights, **cache_options(options))
         shared = _options.flag("shared", cache_options(options).get("shared", False))
         self._lookups = (SharedLookups if shared else Lookups)(self._cache)
@@ -102,7 +108,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
         request = self._note(req_context, [key])
-        key = self._format + key
+        key = self._prefix() + key
         found = key not in self._failed and self._lookups.has(key, request.began)
         if found is None:
             return LookupResult.RETRY
@@ -113,7 +119,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
 
     def touch(self, keys: Collection[bytes], req_context: Any = None) -> None:
         self._note(req_context, keys)
-        self._lookups.touch([self._format + key for key in keys])
+        prefix = self._prefix()
+        self._lookups.touch([prefix + key for key in keys])
 
     def submit_store(self, job_metadata: Any) -> None:
         self._submit(self._storers, self._store, job_metadata)
@@ -141,7 +148,10 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._requests.pop(getattr(req_context, "req_id", ""), None)
 
     def drain_jobs(self) -> None:
+        """This is all that a tier hears of a reset, which is how vLLM follows an update of its weights."""
         wait(self._jobs)
+        if any(frame.f_code.co_name in _RESETS for frame in _callers()):
+            self._forget_weights()
 
     def shutdown(self) -> None:
         self._loaders.shutdown()
@@ -150,6 +160,16 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._jobs.clear()
         self._cache.close()
         self._memory.release()  # or vLLM could not unmap its memory
+
+    def _prefix(self) -> bytes:
+        if (version := self._weight_version()) != self._version:
+            self._version = version
+            self._forget_weights()
+        return self._format
+
+    def _forget_weights(self) -> None:
+        """Nothing names the new ones: two runs from one checkpoint may number their updates alike."""
+        self._format = digest(os.urandom(16).hex()).encode()
 
     def _forget_parent(self) -> None:
         self._jobs.clear()
@@ -168,7 +188,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         seen = self._note(context, job.keys).positions
         # vLLM's own list also has the chunks that it found in a nearer tier, and so never looked up here.
         positions = dict(getattr(context, "_offload_key_positions", None) or seen)
-        self._jobs.add(threads.submit(self._run, move, job, positions))
+        self._jobs.add(threads.submit(self._run, move, job, positions, self._prefix()))
 
     def _count_miss(self, key: bytes) -> None:
         """Once, though vLLM asks again at every step while the request waits."""
@@ -203,15 +223,15 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
                 if not done:
                     self._failed[key] = time.monotonic() + _MISS_AFTER_FAILURE
 
-    def _run(self, move: _Move, job: Any, positions: dict[bytes, int]) -> Any:
+    def _run(self, move: _Move, job: Any, positions: dict[bytes, int], prefix: bytes) -> Any:
         began, size = time.monotonic(), self._chunk_bytes
         try:
             places = getattr(job, _PLACES[0] if hasattr(job, _PLACES[0]) else _PLACES[1])
             starts = (int(number) * size for number in places)
             views = [self._memory[at : at + size] for at in starts]
             first = min((positions.get(key, 0) for key in job.keys), default=0)
-            before = sorted((at, self._format + key) for key, at in positions.items() if at < first)
-            moved = move([self._format + key for key in job.keys], views, [key for _, key in before])
+            before = sorted((at, prefix + key) for key, at in positions.items() if at < first)
+            moved = move([prefix + key for key in job.keys], views, [key for _, key in before])
         except Exception:  # vLLM would keep the job's chunks for ever if it got no result
             log.exception("cannot move the chunks of vLLM's job %d", job.job_id)
             return JobResult(job_id=job.job_id, success=False)
@@ -238,12 +258,24 @@ def _check_jobs() -> None:
             )
 
 
+def _callers() -> Iterator[FrameType]:
+    """A tier is told little of its server, so it looks at who calls it."""
+    return (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _of_makers(name: str) -> Iterator[Any]:
+    return (frame.f_locals[name] for frame in _callers() if name in frame.f_locals)
+
+
+def _weight_version() -> Callable[[], object]:
+    """The engine's label for its weights, which an update that keeps the caches may still change."""
+    makers = (maker for maker in _of_makers("self") if hasattr(maker, "get_weight_version"))
+    return getattr(next(makers, None), "get_weight_version", lambda: None)
+
+
 def _model() -> list[str]:
-    """What makes one checkpoint compute other KV. A tier is not told that, but its makers are."""
-    frame = inspect.currentframe()
-    while frame and "vllm_config" not in frame.f_locals:
-        frame = frame.f_back
-    config = frame and frame.f_locals["vllm_config"]
+    """What makes one checkpoint compute other KV."""
+    config = next(_of_makers("vllm_config"), None)
     model = getattr(config, "model_config", None)
     whole, text = (getattr(model, name, None) for name in ("hf_config", "hf_text_config"))
     its_type = getattr(text, "dtype", None) or getattr(text, "torch_dtype", None)

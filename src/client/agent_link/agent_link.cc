@@ -83,7 +83,7 @@ void AgentLink::Parts::connect() {
 void AgentLink::Parts::join() {
   Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}};
   fields["testifies"] = true;
-  fields["most_devices"] = kMaxDevices;
+  fields["most_devices"] = kMaxDevices;  // an agent of 0.5.1 would assume 16
   fields["permits"] = true;
   fields["siblings"] = true;
   if (head) fields["head"] = *head;
@@ -99,9 +99,6 @@ void AgentLink::Parts::pass_count_file() const {
 // that use look alive.
 void AgentLink::Parts::take_lock(Letter& letter) {
   if (!letter.passed) return hang_up(kNoDescriptor, false);
-  // If it kept the file open, the lock would outlive this process.
-  if (!letter.fields.value("unshared", false))
-    return hang_up("the agent is too old for this library; upgrade the agent", true);
   use = letter.fields.at("use");
   testimonies.reset();
   if (!lock.take(std::move(letter.passed))) {

@@ -17,7 +17,7 @@ void put(std::string& text, uint64_t number) {
 
 bool take(std::string_view& text, uint64_t& number) {
   number = 0;
-  for (uint64_t weight = 1; !text.empty() && weight <= 2 * kMaxPoolBlocks; weight *= kBase) {
+  for (uint64_t weight = 1; !text.empty() && weight <= 2 * kEndOfPoolBlocks; weight *= kBase) {
     const bool last = text.front() >= kLastDigit;
     const auto digit = static_cast<unsigned>(text.front() - (last ? kLastDigit : kDigit));
     if (digit >= kBase) return false;

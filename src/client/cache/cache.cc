@@ -57,15 +57,18 @@ std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions&
   }
 }
 
-// Asking also makes the keeper listen, so that it can take a drained host's values.
-void require_sharing_keeper(cache::HostAccess& host, const CacheOptions& options) {
-  const std::shared_ptr<const cache::Index> index = host.view().index;
-  const bool could_share = !index || index->header().can_share != 0;  // it may stop just after its answer
-  if (ask_stats(host, options) && !could_share && index->header().can_share == 0 && index->stands()) {
-    Error(Failure::kUnavailable,
-          "the cache's keeper is too old to share: upgrade it, and restart it with SIGTERM")
-        .raise();
-  }
+template <typename Item>
+size_t leading(std::span<Item> items, bool Item::*outcome) {
+  return std::ranges::find(items, false, outcome) - items.begin();
+}
+
+// Moves the pages last to first, and then uses those before them, so that none is colder than a later one.
+template <typename Item, typename Move>
+void tail_first(Cache& cache, std::span<Item> pages, std::span<const std::string_view> before, Move move) {
+  std::ranges::reverse(pages);
+  const absl::Cleanup restore = [pages] { std::ranges::reverse(pages); };
+  move();
+  if (!before.empty()) cache.touch_many(std::vector(before.rbegin(), before.rend()));
 }
 
 // One process's part in a Cache. A forked child needs one of its own.
@@ -142,7 +145,8 @@ Cache::Cache(const CacheOptions& options) {
     parts_ = std::make_unique<Parts>(options);
     if (!parts_->shared) return;
     parts_->shared->open(parts_->host());
-    require_sharing_keeper(parts_->host(), parts_->options);
+    // Asking makes the keeper listen, so that it can take a drained host's values.
+    ask_stats(parts_->host(), parts_->options);
     parts_->host().note_sharing();  // even if no device has answered yet
   });
 }
@@ -181,6 +185,22 @@ void Cache::get_many(std::span<CacheGet> items) {
     if (parts_->shared) return parts_->shared->get(parts_->host(), items);
     cache::get_values(parts_->host(), parts_->options, items);
   });
+}
+
+size_t Cache::set_prefix(std::span<CacheSet> pages, std::span<const std::string_view> before,
+                         std::optional<CacheGroup> group) {
+  for (const CacheSet& page : pages) check_key(page.key);
+  const CacheGroup own{pages.empty() ? "" : pages.back().key, before.empty() ? "" : before.back()};
+  tail_first(*this, std::span<CacheSet>(), before, [] {});  // or the tail's room might come from the head
+  tail_first(*this, pages, before, [&] { set_many(pages, group.value_or(own)); });
+  return leading(pages, &CacheSet::stored);
+}
+
+size_t Cache::get_prefix_into(std::span<CacheGet> pages, std::span<const std::string_view> before) {
+  std::ranges::for_each(before, check_key);
+  for (CacheGet& page : pages) page.exact = true;
+  tail_first(*this, pages, before, [&] { get_many(pages); });
+  return leading(pages, &CacheGet::loaded);
 }
 
 bool Cache::set(std::string_view key, std::span<const std::byte> value) {
@@ -273,8 +293,13 @@ bool Cache::clear() {
   });
 }
 
-std::optional<CacheStats> Cache::stats() {
-  return parts_->call([this](cache::HostAccess& host) { return ask_stats(host, parts_->options); });
+std::optional<Cache::Stats> Cache::stats() {
+  return parts_->call([this](cache::HostAccess& host) -> std::optional<Stats> {
+    const std::optional<CacheStats> whole = ask_stats(host, parts_->options);
+    const std::shared_ptr<const cache::Index> index = whole ? host.view().index : nullptr;
+    if (!whole || !index) return std::nullopt;
+    return Stats{*whole, host.stats(parts_->options, *index)};
+  });
 }
 
 }  // namespace tenure

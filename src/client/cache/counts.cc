@@ -41,33 +41,76 @@ void UserCounts::copy_to(std::shared_ptr<agent::CountFile> file) {
   }
 }
 
+void UserCounts::enter(const CacheOptions& options, OpenCache& cache, const Index* index) {
+  if (index == nullptr || !ledger_) return;
+  if (cache.entered_in == index->header().id && (cache.row == nullptr || cache.row->space == cache.id))
+    return;
+  const SpaceName name(options);
+  cache = {cache.space, ledger_->enter(name, *index), name.id_in(*index), index->header().id};
+}
+
+void UserCounts::use_ledger(std::unique_ptr<Ledger> ledger, const Index* index) {
+  if (!ledger) return;
+  const MutexLock lock(mutex_);
+  ledger_ = std::move(ledger);
+  reported_in_.reset();
+  for (auto& [options, cache] : open_) enter(*options, cache = {cache.space}, index);
+}
+
+void UserCounts::open(const CacheOptions& options, const Index* index) {
+  const MutexLock lock(mutex_);
+  reported_in_.reset();
+  enter(options, open_[&options], index);
+}
+
+void UserCounts::close(const CacheOptions& options) {
+  const MutexLock lock(mutex_);
+  open_.erase(&options);
+}
+
+NamespaceStats UserCounts::stats(const CacheOptions& options, const Index& index) {
+  const std::shared_ptr<const Ledger> ledger = [this] {
+    const MutexLock lock(mutex_);
+    return ledger_;
+  }();
+  const NamespaceId space = SpaceName(options).id_in(index);
+  return Ledger::census(ledger.get(), index, space)[space];
+}
+
 void UserCounts::name(const CacheOptions& options) {
   const MutexLock lock(mutex_);
+  reported_in_.reset();
   space_of(options);
 }
 
 void UserCounts::add(const CacheOptions& options, CacheEvent event, uint64_t count) {
   if (count == 0) return;
   const MutexLock lock(mutex_);
-  Spaces::value_type& space = space_of(options);
-  copy(space, event, count);
-  space.second.counts[raw(event)] += count;
+  reported_in_.reset();
+  OpenCache& cache = open_[&options];
+  if (cache.space == nullptr) cache.space = &space_of(options);
+  copy(*cache.space, event, count);
+  cache.space->second.counts[raw(event)] += count;
+  if (event <= CacheEvent::kMiss && cache.row != nullptr && cache.row->space == cache.id)
+    (event == CacheEvent::kMiss ? cache.row->misses : cache.row->hits) += count;
 }
 
 void UserCounts::report(Worker& worker, const Index* index) {
   std::vector<std::pair<std::string, uint64_t>> news;
   {
     const MutexLock lock(mutex_);
+    const uint64_t id = index != nullptr ? index->header().id : 0;
+    if (std::exchange(reported_in_, id) == id) return;
+    for (auto& [options, cache] : open_) enter(*options, cache, index);
     for (auto& [name, space] : spaces_) {
-      const std::string label = label_of(name);
-      if (index != nullptr && std::exchange(space.named_in, index->header().id) != index->header().id) {
-        news.emplace_back(name_for(CacheEvent::kMiss, raw(name.id_in(*index)), label), 0);
+      if (index != nullptr && std::exchange(space.named_in, id) != id) {
+        news.emplace_back(name_for(CacheEvent::kMiss, raw(name.id_in(*index)), label_of(name)), 0);
         if (file_) file_->named(news.back().first);
       }
       for (CacheEvent event{}; raw(event) < space.counts.size(); event = event + 1) {
         const uint64_t count = std::exchange(space.counts[raw(event)], 0);
         if (count == 0) continue;
-        news.emplace_back(name_for(event, "", label), count);
+        news.emplace_back(name_for(event, "", label_of(name)), count);
         if (event <= CacheEvent::kMiss)
           news.emplace_back(event == CacheEvent::kMiss ? "cache_misses" : "cache_hits", count);
       }
@@ -77,10 +120,13 @@ void UserCounts::report(Worker& worker, const Index* index) {
 }
 
 void EvictionCounts::add(NamespaceId space, CacheEvent cause) {
+  if (Ledger::Row* row = ledger_ && cause != CacheEvent::kLost ? ledger_->row_of(space) : nullptr)
+    ++row->evictions;
   const bool has_place = counts_.size() < 8 * kMostCountedNamespaces || counts_.contains({space, cause});
   if (!has_place) space = {};
   Count& count = counts_[{space, cause}];
   ++count.total;
+  for_room_ += cause == CacheEvent::kFull || cause == CacheEvent::kAskedBack ? 1 : 0;
   if (!file_) return;
   if (count.copy == nullptr) count.copy = &file_->named(name_for(cause, raw(space), ""));
   *count.copy = count.total;

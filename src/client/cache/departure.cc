@@ -1,143 +1,156 @@
 #include "client/cache/departure.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "client/agent_link/life_lock.h"
 #include "client/library/grant_reader.h"
+#include "core/config/keeper_file.h"
 
 namespace tenure::cache {
 namespace {
 
+using library::GrantReader;
+
 constexpr Duration kReadingLasts = 3s;
-constexpr Duration kTurn = 50ms;
-constexpr Duration kGetsEndWithin =
-    10s;                            // of values that have been passed on, unless their askers are paused
-constexpr int kReportRepeats = 40;  // since a store is lost with its link
+constexpr Duration kGetsEndWithin = 10s;  // of values that have been dropped, unless their askers are paused
+constexpr Duration kParcelsEndWithin = 3s;
+constexpr Duration kTurn = 2ms;
+
+uint32_t gone(const DrainReport& report) {
+  return report.passed_on + report.shared.without_room + report.shared.out_of_reach;
+}
 
 }  // namespace
 
-DrainReporter::DrainReporter(Worker& worker, const Index& index) : worker_(worker), index_(index) {
-  tend();  // ahead of the release of the last block
-}
-
-void DrainReporter::change(absl::FunctionRef<void(DrainReport&)> edit) {
-  edit(index_.header().drains);
-  repeats_ = kReportRepeats;
+Departure::Departure(net::Loop& loop, const std::filesystem::path& agent_socket, const Parcel::Parts& parts,
+                     Lender& lender, DrainReporter& reporter)
+    : loop_(loop),
+      mark_path_(keeper_file(agent_socket, "leaving")),
+      parts_(parts),
+      reporter_(reporter),
+      giver_(keeper_file(agent_socket, "giving"), parts, lender),
+      heir_(parts, lender),
+      watch_(loop.watch(parts.mailroom.arrivals_bell().get(), [this] { take_letters(); })) {
   tend();
 }
 
-void DrainReporter::tend() {
-  // After a fence, and on an added device, its slot begins with a blank report.
-  const bool is_blank = std::ranges::equal(bytes_of(report()), bytes_of(DrainReport()));
-  if (!is_blank && library::GrantReader::update(worker_, grant_)) repeats_ = kReportRepeats;
-  if (repeats_ == 0) return;
-  --repeats_;
-  library::GrantReader::report_drains(worker_, report());
+void Departure::take_letters() {
+  for (const KeepersLetter& letter : parts_.mailroom.take_arrivals()) {
+    const Errand errand = read_as<Ask>(letter.note).errand;
+    if (errand == Errand::kReckon) {
+      on_reckoning(NamespaceId{letter.ticket});
+    } else if (errand == Errand::kReceipt) {
+      giver_.take(letter);
+    } else if (!is_stopping_ || heir_.knows(letter)) {  // the next keeper answers the rest
+      heir_.take(letter, is_under_way());
+    }
+  }
+}
+
+void Departure::tend() {
+  if (mark_ && agent::is_unlinked(mark_)) mark_ = {};
+  const bool is_new = !mark_ && (mark_ = Fd(open(mark_path_.c_str(), O_PATH | O_CLOEXEC)));
+  // A parcel that was given before this host left may come after that.
+  if (is_new || (mark_ && parts_.store.block_count() > 0)) begin();
 }
 
 void Departure::begin() {
-  const bool resumes = reporter_.report().is_leaving();
-  if (since_ || (store_.block_count() == 0 && !resumes)) return;
+  if (since_ || (parts_.store.block_count() == 0 && !mark_ && !reporter_.report().is_leaving())) return;
   since_ = Instant::clock::now();
-  if (resumes) return;
-  unshared_ = 0;
-  reporter_.change([](DrainReport& report) {
-    report = {
-        .host_drains = report.host_drains + 1, .series = report.series, .by_devices = report.by_devices};
+  parts_.holder.release_spares();
+  parts_.store.take_casualties();
+  giver_.take_tally();
+  reporter_.change([&](DrainReport& report) {
+    if (!report.is_leaving()) {
+      report = {.host_drains = report.host_drains + 1, .evicted = report.evicted};
+    } else {
+      // The last keeper began it, and may have taken some values with it.
+      report.shared.out_of_reach += beyond(report.had, gone(report) + parts_.store.shared_values());
+    }
+    report.had = gone(report) + parts_.store.shared_values();
   });
 }
 
 void Departure::begin_if_drained() {
-  const auto devices = library::GrantReader::survey(worker_, Instant::clock::now() - kReadingLasts);
+  const auto devices = GrantReader::survey(parts_.worker, Instant::clock::now() - kReadingLasts);
   if (devices.host_is_drained.value_or(false)) begin();
 }
 
 bool Departure::recheck() {
-  if (!since_ && !reporter_.report().is_leaving()) return false;
+  if (!since_ && !reporter_.report().is_leaving()) return is_under_way();
   // The last keeper may have begun it.
-  const auto is_drained = library::GrantReader::survey(worker_, since_.value_or(started_)).host_is_drained;
-  if (is_drained) *is_drained ? begin() : end(noted());
+  const std::optional<bool> goes_on =
+      mark_ ? true : GrantReader::survey(parts_.worker, since_.value_or(started_)).host_is_drained;
+  if (!goes_on) return is_under_way();
+  begin();
+  is_called_off_ = !*goes_on;
+  if (is_called_off_ && giver_.stop()) note_counts(true);
   return is_under_way();
 }
 
-// Not under the lock, since the lender must go on answering.
-void Departure::erase_cleared() {
-  std::map<NamespaceId, ClearEpoch> epochs;
-  {
-    const MutexLock lock(bequest_->mutex);
-    epochs = bequest_->new_epochs;
+bool Departure::step() {
+  const bool inherits = heir_.step(is_under_way());
+  const bool gives = giver_.step();
+  if (!since_) return inherits || gives;
+  // The managers' figures outlast a drain that is called off.
+  const Instant lately = std::max(*since_, Instant::clock::now() - kReadingLasts);
+  if (!is_called_off_ &&
+      (mark_ || GrantReader::survey(parts_.worker, lately).host_is_drained.value_or(false))) {
+    const Giver::Outlook outlook = giver_.give_more(static_cast<bool>(mark_));
+    if (outlook != Giver::Outlook::kOpen && !inherits && !parts_.store.has_late_readers(kGetsEndWithin)) {
+      finish(outlook);
+      return true;
+    }
   }
-  store_.erase_cleared(epochs);
-  const MutexLock lock(bequest_->mutex);
-  if (bequest_->new_epochs == epochs) bequest_->new_epochs.clear();
+  note_counts(false);
+  return true;
 }
 
-void Departure::step() {
-  if (!since_) return;
-  if (!bequest_ && store_.has_shared_values()) {
-    if (store_.has_shared_writers()) return;
-    lender_.bequeath(bequest_ = std::make_shared<BequestNews>(store_.shared_spaces(), store_.latest_epoch(),
-                                                              reporter_.drain_id(), noted()));
-  }
-  Will::Tally tally = noted();
-  if (bequest_) {
-    lender_.start();
-    erase_cleared();
-    store_.release_empty_blocks();  // in a full pool, the heirs wait for them
-    if (Instant::clock::now() > turned_at_ + kTurn &&
-        library::GrantReader::survey(worker_, turned_at_).host_is_drained.has_value()) {
-      turned_at_ = Instant::clock::now();
-      bequest_->keeper_has_turned = true;
-    }
-    const MutexLock lock(bequest_->mutex);
-    unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
-    if (!bequest_->outcome) return;
-    tally = *bequest_->outcome;
-  }
-  if (store_.has_late_readers(kGetsEndWithin)) return;
-  // The managers' figures outlast a drain that is called off.
-  const auto devices =
-      library::GrantReader::survey(worker_, std::max(*since_, Instant::clock::now() - kReadingLasts));
-  if (!devices.host_is_drained.value_or(false)) return;
-  if (bequest_) {
+void Departure::finish(Giver::Outlook outlook) {
+  Store& store = parts_.store;
+  const std::vector<BlockId> last = store.coldest_blocks(store.block_count());
+  if (outlook == Giver::Outlook::kOutOfReach)
+    store.evict_values_in(last, CacheEvent::kLost, Store::Kind::kShared);
+  store.evict_values_in(last, CacheEvent::kAskedBack);
+  store.evict_values_without_blocks();
+  giver_.stop();
+  note_counts(true);
+  const DrainReport& report = reporter_.report();
+  if (report.had > 0) {
     spdlog::info("other hosts took {} of {} shared values; {} found no room, and {} could not be moved",
-                 tally.passed_on, tally.passed_on + tally.without_room + tally.out_of_reach,
-                 tally.without_room, tally.out_of_reach);
-    if (tally.evicted > 0)
-      spdlog::info("of those without room, {} were evicted by their heirs", tally.evicted);
+                 report.passed_on, report.had, report.shared.without_room, report.shared.out_of_reach);
   }
-  unshared_ += store_.count_values([](const IndexEntry& entry) { return !is_shared(entry.space); });
-  end(tally);
-  spdlog::info("giving back the last {} blocks", store_.block_count());
-  store_.evict_blocks(store_.coldest_blocks(store_.block_count()));
+  spdlog::info("giving back the last {} blocks", store.block_count());
+  store.evict_blocks(last);
 }
 
 void Departure::suspend() {
-  if (!bequest_) return;
-  const MutexLock lock(bequest_->mutex);
-  unshared_ += store_.evict_values(std::exchange(bequest_->to_evict, {}));
-  note(bequest_->gone, false);
+  is_stopping_ = true;
+  giver_.stop();
+  for (const Instant end = loop_.now() + kParcelsEndWithin; loop_.now() < end;
+       loop_.turn(loop_.now() + kTurn)) {
+    const bool gives = giver_.step();
+    if (!heir_.step(is_under_way()) && !gives) break;
+  }
+  giver_.abandon();
+  heir_.abandon();
+  if (since_) note_counts(false);
 }
 
-void Departure::end(const Will::Tally& tally) {
-  since_.reset();
-  lender_.bequeath(bequest_ = nullptr);
-  note(tally, true);
-}
-
-void Departure::note(const Will::Tally& tally, bool has_ended) {
-  reporter_.change([&](DrainReport& report) {
-    report = {report.host_drains + (has_ended ? 1 : 0),
-              tally.passed_on,
-              {tally.without_room, tally.out_of_reach},
-              unshared_,
-              report.series,
-              report.by_devices};
-  });
-}
-
-Will::Tally Departure::noted() const {
-  const DrainReport& report = reporter_.report();
-  return {report.passed_on, report.shared.without_room, report.shared.out_of_reach};
+void Departure::note_counts(bool has_ended) {
+  const Giver::Tally tally = giver_.take_tally();
+  const Store::Casualties casualties = parts_.store.take_casualties();
+  DrainReport next = reporter_.report();
+  next.passed_on += tally.passed_on;
+  next.shared.without_room += tally.without_room + casualties.evicted;
+  next.shared.out_of_reach += tally.out_of_reach + casualties.lost;
+  next.unshared += casualties.unshared;
+  next.had = gone(next) + parts_.store.shared_values();
+  if (has_ended) ++next.host_drains;
+  if (next != reporter_.report()) reporter_.change([&next](DrainReport& report) { report = next; });
+  if (has_ended) since_.reset();
+  is_called_off_ &= !has_ended;
 }
 
 }  // namespace tenure::cache

@@ -1,63 +1,51 @@
-// Empties the cache of a drained host, once the other members have had the chance to take its shared values.
+// Empties the cache of a host that is drained or marked as leaving, once the other members have had the
+// chance to take its shared values. It also takes theirs, while this host stays.
 #pragma once
 
-#include "client/cache/sharing/lender.h"
-#include "client/cache/store.h"
-#include "core/protocol/drain_report.h"
-#include "core/protocol/grant.h"
+#include "client/cache/drain_reporter.h"
+#include "client/cache/sharing/giver.h"
+#include "client/cache/sharing/heir.h"
 
 namespace tenure::cache {
 
-class DrainReporter {
- public:
-  DrainReporter(Worker& worker, const Index& index);
-
-  const DrainReport& report() const { return index_.header().drains; }
-  // Of the host's latest drain. It is the same under the next keeper.
-  uint32_t drain_id() const { return static_cast<uint32_t>(index_.header().id) + report().host_drains; }
-  // Call it before the blocks in question are released, since a command reads it once they are free.
-  void change(absl::FunctionRef<void(DrainReport&)> edit);
-  // To be called a few times a second.
-  void tend();
-
- private:
-  Worker& worker_;
-  const Index& index_;
-  Grant grant_;
-  int repeats_ = 0;
-};
-
 class Departure {
  public:
-  Departure(Worker& worker, Store& store, Lender& lender, DrainReporter& reporter)
-      : worker_(worker), store_(store), lender_(lender), reporter_(reporter) {}
+  Departure(net::Loop& loop, const std::filesystem::path& agent_socket, const Parcel::Parts& parts,
+            Lender& lender, DrainReporter& reporter);
 
   // No room may be reserved from then on.
   void begin();
   void begin_if_drained();
-  bool is_under_way() const { return since_.has_value(); }
-  // Ends it if the host is no longer drained. True if it goes on.
+  bool is_under_way() const { return since_ || mark_; }
+  // Ends it if the host is no longer drained or marked. True if it goes on.
   bool recheck();
-  // At the last, all blocks go back.
-  void step();
-  // Notes the counts so far, for the next keeper. REQUIRES: the lender has stopped.
+  // To be called a few times a second.
+  void tend();
+  // At the last, all blocks go back. True if it should be called again soon.
+  bool step();
+  // Waits a moment for the parcels that are on their way, and notes the counts for the next keeper.
+  // REQUIRES: the lender still runs, and no more room will be reserved.
   void suspend();
 
- private:
-  void erase_cleared();
-  void note(const Will::Tally& tally, bool has_ended);
-  void end(const Will::Tally& tally);
-  Will::Tally noted() const;
+  std::function<void(NamespaceId)> on_reckoning;  // for each Errand::kReckon
 
-  Worker& worker_;
-  Store& store_;
-  Lender& lender_;
+ private:
+  void take_letters();
+  void finish(Giver::Outlook outlook);
+  void note_counts(bool has_ended);
+
+  net::Loop& loop_;
+  const std::filesystem::path mark_path_;
+  const Parcel::Parts parts_;
   DrainReporter& reporter_;
+  Giver giver_;
+  Heir heir_;
+  const std::unique_ptr<net::Loop::Watch> watch_;
   const Instant started_ = Instant::clock::now();
   std::optional<Instant> since_;
-  std::shared_ptr<BequestNews> bequest_;             // once the last writers have finished
-  uint32_t unshared_ = reporter_.report().unshared;  // values that have made way for it
-  Instant turned_at_ = started_;
+  Fd mark_;  // open, so that the next one cannot be taken for it
+  bool is_stopping_ = false;
+  bool is_called_off_ = false;  // but some parcel is still on its way
 };
 
 }  // namespace tenure::cache

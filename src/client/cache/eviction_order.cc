@@ -59,6 +59,18 @@ std::optional<EntryRef> EvictionOrder::take_oldest() {
   return std::nullopt;
 }
 
+Instant EvictionOrder::oldest_use() {
+  const std::optional<EntryRef> oldest = take_oldest();
+  if (oldest) add(*oldest);
+  return oldest ? index_.last_use(oldest->id()) : Instant::clock::now();
+}
+
+bool EvictionOrder::is_empty() {
+  const std::optional<EntryRef> oldest = take_oldest();
+  if (oldest) add(*oldest);
+  return !oldest;
+}
+
 bool EvictionOrder::has_older(Instant before, uint64_t bytes) const {
   uint64_t found = 0;
   const auto count = [&](EntryId id) {

@@ -26,6 +26,8 @@ class EvictionOrder {
   }
   // The caller must evict it.
   std::optional<EntryRef> take_oldest();
+  Instant oldest_use();  // now, if there is no value
+  bool is_empty();
   // Whether the values that were last used before then take so many bytes.
   bool has_older(Instant before, uint64_t bytes) const;
 

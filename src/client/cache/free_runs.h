@@ -34,8 +34,10 @@ class FreeRuns {
 
   uint64_t free_bytes() const { return free_bytes_; }        // in open blocks
   uint64_t spoiled_bytes() const { return spoiled_bytes_; }  // likewise
+  uint64_t free_in(BlockId block) const { return blocks_.at(raw(block)).free; }
   uint64_t free_on(Era era) const;
   std::optional<Era> roomiest() const;  // nothing if no byte is free
+  std::vector<ValuePiece> runs_in(BlockId block) const;
   bool is_free(ValuePiece piece) const;
   bool is_spoiled(BlockId block) const { return blocks_.at(raw(block)).spoiled > 0; }
   // Those whose bytes are all free or spoiled.
@@ -53,7 +55,6 @@ class FreeRuns {
     uint64_t bytes = 0;
   };
 
-  std::vector<ValuePiece> runs_in(BlockId block) const;
   void note_if_empty(BlockId block);
   void list(ValuePiece run);
   void unlist(ValuePiece run);

@@ -91,10 +91,12 @@ void HostAccess::join(const CacheOptions& options, Duration patience) {
     joined_ = true;
     start_thread();
   }
+  counts_.open(options, known_view().index.get());
   if (options.capacity) await_keeper(options.timeout);
 }
 
 void HostAccess::leave(const CacheOptions& options) {
+  counts_.close(options);
   const std::scoped_lock warning(warning_);
   if (members_.erase(&options) == 0 || !options.capacity) return;
   const MutexLock lock(mutex_);
@@ -189,22 +191,22 @@ std::vector<StatedCapacity> HostAccess::stated_capacities() const {
 void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
   KeeperRequest hello{.verb = Verb::kHello, .space = no_namespace()};
   std::vector<StatedCapacity> stated;
+  std::shared_ptr<const Index> present;
   {
     const MutexLock lock(mutex_);
-    if (!index()) throw NoKeeper("the keeper has no index");
-    if (index_->header().sealed == 0) {
-      throw NoKeeper(link->has_ended() ? "the keeper has gone"
-                                       : "the keeper is of 0.3.0 or earlier: upgrade it");
-    }
+    present = index();
+    if (!present) throw NoKeeper("the keeper has no index");
     keeper_dead_ = false;
     hello.index = index_->header().id;
     stated = stated_capacities();
   }
+  counts_.use_ledger(Ledger::open(agent_socket_.path), present.get());
   link->ask<CacheStats>(hello, bytes_of_all(stated), timeout, interrupted_);
   const MutexLock lock(mutex_);
   anchor_ = std::move(link);
   idle_.clear();
   keeper_answers_ = true;
+  has_greeted_ = true;
   keeper_dead_ = false;  // another thread may have seen the last one's end meanwhile
   waited_in_vain_ = 0s;
   warned_ = false;
@@ -297,7 +299,21 @@ std::shared_ptr<const Index> HostAccess::index_for_erasing() {
   return map_index(Index::Use::kErasing);
 }
 
+// Another process may have set a value through the next keeper, before this one's thread has looked for it.
+// So a call goes without an index only by its own dial: what other threads have noted may be of the last one.
 HostAccess::IndexAndWorker HostAccess::view() {
+  IndexAndWorker view = known_view();
+  if (view.index || !has_greeted_) return view;
+  try {
+    new_link();
+    const MutexLock lock(mutex_);
+    return {index(), worker_.get()};
+  } catch (const std::runtime_error&) {
+    return view;  // the thread warns of that
+  }
+}
+
+HostAccess::IndexAndWorker HostAccess::known_view() {
   IndexAndWorker view;
   {
     const MutexLock lock(mutex_);

@@ -65,6 +65,9 @@ class HostAccess {
                   uint64_t remote = 0);
   // A long batch evicts well before it is counted.
   void announce_sets(const CacheOptions& options) { counts_.name(options); }
+  NamespaceStats stats(const CacheOptions& options, const Index& index) {
+    return counts_.stats(options, index);
+  }
   void count_sets(const CacheOptions& options, std::span<const CacheSet> items);
 
   // Null while the keeper is out of reach; it may also throw. It may greet a new keeper, so take the view
@@ -78,6 +81,7 @@ class HostAccess {
   void note_sharing();
 
  private:
+  IndexAndWorker known_view();
   std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::shared_ptr<const Index> index_for_erasing() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -102,6 +106,7 @@ class HostAccess {
   bool join_begun_ = false;          // under first_join_
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> shares_ = false;
+  std::atomic<bool> has_greeted_ = false;  // any keeper, so it has the rights and the room to map an index
   UserCounts counts_;
   Switchboard switchboard_;
 

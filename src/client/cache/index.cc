@@ -14,12 +14,11 @@
 
 #include "core/base/bytes.h"
 #include "core/base/time_namespace.h"
+#include "core/protocol/namespace_rules.h"
 
 namespace tenure::cache {
 namespace {
 
-// Mapped beyond those in use, for what the keeper adds during an erase.
-constexpr uint32_t kSpareEntries = 1 << 18;
 // A user that has seen the path name its index relies on that for so long. Whoever may have found the file
 // gone waits as long before it acts, so nobody serves from the old index after that.
 constexpr Duration kLookHolds = 200us;
@@ -51,14 +50,11 @@ std::nullptr_t retire_unmapped(const Fd& file) {
 
 }  // namespace
 
-Index::Index(std::filesystem::path path, Fd descriptor, Duration clock_lead, uint32_t mapped_entries)
+Index::Index(std::filesystem::path path, Fd descriptor, Duration clock_lead, Use use)
     : path_(std::move(path)),
       descriptor_(std::move(descriptor)),
       clock_lead_(clock_lead),
-      mapped_entries_(mapped_entries),
-      mapping_(descriptor_, mapped_entries == kMaxEntries
-                                ? sizeof(IndexFile)
-                                : offsetof(IndexFile, entries) + mapped_entries * sizeof(IndexEntry)),
+      mapping_(descriptor_, use == Use::kErasing),
       file_(mapping_.file()) {
   checked(fstat(descriptor_.get(), &identity_), "cannot examine the index");
 }
@@ -86,16 +82,7 @@ std::unique_ptr<Index> Index::open(const std::filesystem::path& path, Use use) {
                                    preamble.version, kVersion));
   }
   if (size_of(file) != sizeof(IndexFile)) return retire_unmapped(file);
-  if (use == Use::kAny) return std::unique_ptr<Index>(new Index(path, std::move(file), lead));
-  uint32_t used = 0;
-  checked(pread(file.get(), &used, sizeof used, offsetof(IndexHeader, entries_used)),
-          "cannot read the index");
-  try {
-    return std::unique_ptr<Index>(
-        new Index(path, std::move(file), lead, std::min(used, kMaxEntries - kSpareEntries) + kSpareEntries));
-  } catch (const std::system_error&) {
-    return retire_unmapped(open_if_there(path));  // which erases everything
-  }
+  return std::unique_ptr<Index>(new Index(path, std::move(file), lead, use));
 }
 
 std::unique_ptr<const Index> Index::map(const std::filesystem::path& path, Use use) {
@@ -156,7 +143,7 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
     uint32_t steps = 0;
     const EntryId newest = bucket_of(name);
     for (EntryId id = newest; id != EntryId{} && removals == before; id = entry(id).next) {
-      if (++steps > entries_used() || raw(id) >= mapped_entries_) {
+      if (++steps > entries_used() || raw(id) >= kMaxEntries) {
         retire();
         return {};
       }
@@ -171,7 +158,7 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
 }
 
 std::optional<Location> Index::find(const HashedKey& name, Duration patience) const {
-  if (mapped_entries_ != kMaxEntries) return std::nullopt;
+  if (mapping_.is_narrow()) return std::nullopt;
   // During a replacement, a walk can pass the new entry before it is complete and reach the old one after it
   // is erased. A second walk then finds the new one.
   for (SeenEntries last; header().offers == 0 && !is_retired();) {
@@ -180,11 +167,23 @@ std::optional<Location> Index::find(const HashedKey& name, Duration patience) co
     if (first != found.end()) {
       std::optional<Location> location = locate(first->ref);
       if (!location) continue;
-      if (is_retired() || is_silent(*location, patience)) break;
+      if (has_expired(first->ref.id())) {
+        withdraw(first->ref);
+        continue;
+      }
+      if (is_retired() || is_silent(*location, patience) || (patience != Duration::max() && location->heir()))
+        break;
       return location;
     }
     if (found == last) break;
     last = found;
+  }
+  return std::nullopt;
+}
+
+std::optional<Head> Location::heir() const {
+  for (const PermitRun& run : runs) {
+    if (const std::optional<Head> head = heir_in(run.permit.word)) return head;
   }
   return std::nullopt;
 }
@@ -213,14 +212,16 @@ bool Index::is_withdrawn(EntryRef ref) const {
   return ref.is_current(word) && (word & state::kValid) == 0;
 }
 
+PermitRun Index::run_of(ValuePiece piece) const {
+  const SharedPermit& shared = permit(piece.block());
+  return {{shared.block(), shared.word, raw(shared.era.load())}, piece.offset(), piece.length()};
+}
+
 std::optional<Location> Index::locate(EntryRef ref) const {
   const IndexEntry& value = entry(ref.id());
   Location location{.entry = ref, .size = value.size};
   const bool whole = for_each_piece(value, [&](ValuePiece piece) {
-    if (!ref.is_current(value.state)) return;
-    const SharedPermit& shared = permit(piece.block());
-    location.runs.push_back(
-        {{shared.block(), shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
+    if (ref.is_current(value.state)) location.runs.push_back(run_of(piece));
   });
   const bool finished = (value.state & state::kWriting) == 0;
   const bool sound = whole && is_intact(ref.id()) && !(finished && is_unfinished(ref.id()));
@@ -267,11 +268,6 @@ void Index::touch(EntryRef ref) const {
   entry(ref.id()).used.store(time_of_use(), std::memory_order_relaxed);
 }
 
-void Index::raise_use(EntryRef ref, Instant used) const {
-  std::atomic<uint64_t>& noted = entry(ref.id()).used;
-  if (uint64_t last = noted; last < time_of_use(used)) noted.compare_exchange_strong(last, time_of_use(used));
-}
-
 void Index::touch_unfinished(EntryRef ref) const {
   std::atomic<uint64_t>& used = entry(ref.id()).used;
   if (uint64_t last = used; last >= kUnfinished)
@@ -292,10 +288,44 @@ void Index::count_gets(uint64_t hits, uint64_t misses) const {
   if (misses > 0) counts.misses += misses;
 }
 
-std::atomic<ValuePiece>* Index::digest_place(const Location& location) const {
-  LinkId id = entry(location.entry.id()).more;
-  for (size_t piece = 1; piece < location.runs.size() && id != LinkId{}; ++piece) id = link(id).next;
-  return id == LinkId{} || raw(id) >= header().links_used ? nullptr : &link(id).piece;
+std::atomic<ValuePiece>* Index::link_at(EntryId id, size_t number) const {
+  for (LinkId next = entry(id).more; next != LinkId{} && raw(next) < header().links_used;
+       next = link(next).next) {
+    if (number-- <= 1) return &link(next).piece;
+  }
+  return nullptr;
+}
+
+std::atomic<ValuePiece>* Index::date_place(EntryId id) const {
+  if (!is_shared(entry(id).space)) return nullptr;
+  size_t pieces = 0;
+  for_each_piece(entry(id), [&pieces](ValuePiece /*piece*/) { ++pieces; });
+  return link_at(id, pieces + 1);
+}
+
+Dating Index::dating(EntryId id) const {
+  const auto* const place = date_place(id);
+  return place == nullptr ? Dating() : std::bit_cast<Dating>(place->load());
+}
+
+Instant Index::set_at(EntryId id) const {
+  return Instant(int64_t{dating(id).set_at} * Dating::kTick + clock_lead_);
+}
+
+bool Index::has_expired(EntryId id) const {
+  const int64_t life = dating(id).life;
+  return life != 0 && Instant::clock::now() >= set_at(id) + life * NamespaceRules::kAgeUnit;
+}
+
+bool Index::date(EntryId id, Instant set_at, std::optional<Duration> life) const {
+  auto* const place = date_place(id);
+  if (place == nullptr) return false;
+  const int64_t ticks =
+      (set_at.time_since_epoch() - clock_lead_ - Dating::kEarliest * Dating::kTick) / Dating::kTick;
+  *place = std::bit_cast<ValuePiece>(
+      Dating{Dating::kEarliest + std::clamp<int64_t>(ticks, 0, -2 * Dating::kEarliest - 1),
+             static_cast<uint64_t>(life.value_or(0s) / NamespaceRules::kAgeUnit)});
+  return true;
 }
 
 void Index::note_digest(const Location& location, uint64_t digest) const {
@@ -339,15 +369,28 @@ void Index::withdraw(EntryRef ref) const {
 }
 
 bool Index::erase(const HashedKey& name) const {
-  const SeenEntries found = walk(name);
-  std::for_each(found.rbegin(), found.rend(), [this](const SeenEntry& seen) { invalidate(seen.ref); });
-  return std::ranges::any_of(found, &SeenEntry::visible);
+  bool was_there = false;
+  // The keeper may have moved the value to another entry since the last walk.
+  for (SeenEntries last, found = walk(name); !found.empty(); last = std::exchange(found, walk(name))) {
+    if (std::ranges::find(last, found.front().ref, &SeenEntry::ref) != last.end()) break;
+    std::for_each(found.rbegin(), found.rend(), [this](const SeenEntry& seen) { invalidate(seen.ref); });
+    was_there |= std::ranges::any_of(found, &SeenEntry::visible);
+  }
+  return was_there;
 }
 
-void Index::clear(NamespaceId space) const {
-  for_each_entry([&](EntryId id, uint64_t word) {
+void Index::clear(NamespaceId space, uint32_t first, uint32_t count) const {
+  if (is_shared(space)) ++header().clears;
+  const uint32_t end = std::min(first + count, entries_used());
+  for (EntryId id{std::max(first, 1U)}; raw(id) < end; id = id + 1) {
+    const uint64_t word = entry(id).state;
     if ((word & state::kValid) != 0 && entry(id).space == space) withdraw({id, word});
-  });
+  }
+}
+
+std::optional<uint64_t> Index::arrivals() const {
+  if (header().inherits != 0 || header().bequeaths != 0) return std::nullopt;
+  return header().id + header().inheritances.load();
 }
 
 }  // namespace tenure::cache

@@ -31,6 +31,8 @@ struct Location {
   EntryRef entry;
   uint64_t size = 0;
   absl::InlinedVector<PermitRun, 2> runs;
+
+  std::optional<Head> heir() const;  // to which one of its blocks is being given
 };
 
 class OtherVersion : public std::runtime_error {
@@ -42,7 +44,7 @@ class Index {
  public:
   enum class Use : uint8_t {
     kAny,
-    kErasing,  // for a process that lacks the address space for the whole file
+    kErasing,  // for one thread of a process that lacks the address space for the whole file
   };
   // Nothing if there is no such file, or if it is retired. Throws OtherVersion or std::system_error.
   static std::unique_ptr<Index> open(const std::filesystem::path& path, Use use = Use::kAny);
@@ -60,20 +62,23 @@ class Index {
   // A look at its path holds for a moment, which map() and create() wait out.
   bool stands() const;
   void retire() const { header().preamble.retired = 1; }
-  uint32_t entries_used() const { return std::min(header().entries_used.load(), mapped_entries_); }
+  uint32_t entries_used() const { return std::min(header().entries_used.load(), kMaxEntries); }
   NamespaceId id_of(std::string_view name_space) const;
   HashedKey name_of(std::string_view name_space, std::string_view key) const;
 
   // Where the key's value lies, unless a device that holds some of it has been silent for over `patience`.
-  // An index that is mapped only for erasing finds nothing.
+  // One that is on its way to an heir is found only with a patience that has no end.
+  // An index that is mapped only for erasing finds nothing. A value that has expired is erased instead.
   std::optional<Location> find(const HashedKey& name, Duration patience) const;
   // Counts as a use of the value.
   void touch(EntryRef ref) const;
-  // The same for a use on another host, unless there has been a later one.
-  void raise_use(EntryRef ref, Instant used) const;
   // A writer's sign of life. It does nothing once the writer has finished.
   void touch_unfinished(EntryRef ref) const;
   Instant last_use(EntryId id) const;  // by this process's clock
+  // Of a shared value. One that has no date was set over ten years ago, and only the keeper can end it.
+  Instant set_at(EntryId id) const;
+  bool has_expired(EntryId id) const;
+  bool date(EntryId id, Instant set_at, std::optional<Duration> life) const;  // false if it can have none
   // Between these two the keeper avoids reusing the value's bytes. False if it has reused them all the same.
   bool begin_read(EntryRef ref) const;
   bool end_read(EntryRef ref) const;
@@ -86,6 +91,7 @@ class Index {
   bool is_withdrawn(EntryRef ref) const;
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
+  PermitRun run_of(ValuePiece piece) const;
   // Whether a drain has moved one of its blocks since.
   bool has_moved(const Location& before) const;
   // For the writer, before it finishes. It does nothing if the keeper has taken the reservation back.
@@ -100,9 +106,12 @@ class Index {
   bool erase(const HashedKey& name) const;
   // Erases one entry, and the older ones of its key.
   void withdraw(EntryRef ref) const;
-  void clear(NamespaceId space) const;
+  // Erases that namespace's values among `count` entries from `first` on.
+  void clear(NamespaceId space, uint32_t first = 0, uint32_t count = kMaxEntries) const;
+  // While it stays the same, no value has come from another host. Nothing while one may be on its way.
+  std::optional<uint64_t> arrivals() const;
 
-  IndexEntry& entry(EntryId id) const { return file_.entries[raw(id) % kMaxEntries]; }
+  IndexEntry& entry(EntryId id) const { return mapping_.reach(file_.entries[raw(id) % kMaxEntries]); }
   SharedPermit& permit(BlockId id) const { return file_.blocks[raw(id) % kMaxCacheBlocks]; }
 
   // False if the pieces do not add up to the size, as when a user reads links that are being reused.
@@ -142,12 +151,11 @@ class Index {
   };
   using SeenEntries = absl::InlinedVector<SeenEntry, 2>;
 
-  Index(std::filesystem::path path, Fd descriptor, Duration clock_lead,
-        uint32_t mapped_entries = kMaxEntries);
+  Index(std::filesystem::path path, Fd descriptor, Duration clock_lead, Use use = Use::kAny);
 
   PieceLink& link(LinkId id) const { return file_.links[raw(id) % kMaxLinks]; }
   std::atomic<EntryId>& bucket_of(const HashedKey& name) const {
-    return file_.buckets[name.hash[0] % kBuckets];
+    return mapping_.reach(file_.buckets[name.hash[0] % kBuckets]);
   }
   std::atomic<uint32_t>& removals_of(const HashedKey& name) const {
     return file_.removals[name.hash[0] % file_.removals.size()];
@@ -155,7 +163,12 @@ class Index {
   HashedKey name_in(EntryId id) const;
   std::atomic<uint32_t>& stored_checksum(EntryId id) const { return link(LinkId{raw(id)}).checksum; }
   uint32_t checksum(EntryId id) const;
-  std::atomic<ValuePiece>* digest_place(const Location& location) const;  // null if it has none
+  std::atomic<ValuePiece>* link_at(EntryId id, size_t number) const;  // from 1; null if it has fewer
+  std::atomic<ValuePiece>* digest_place(const Location& location) const {
+    return link_at(location.entry.id(), location.runs.size());
+  }
+  std::atomic<ValuePiece>* date_place(EntryId id) const;
+  Dating dating(EntryId id) const;
 
   uint64_t time_of_use(Instant at = Instant::clock::now()) const;
   // The key's entries, newest first.
@@ -168,9 +181,8 @@ class Index {
 
   const std::filesystem::path path_;
   Fd descriptor_;
-  const Duration clock_lead_;      // of this process's over the machine's
-  struct stat identity_ {};        // of the file
-  const uint32_t mapped_entries_;  // the later tables are mapped only if all are
+  const Duration clock_lead_;  // of this process's over the machine's
+  struct stat identity_ {};    // of the file
   IndexMapping mapping_;
   IndexFile& file_;
   mutable std::atomic<Instant> named_until_{Instant::min()};

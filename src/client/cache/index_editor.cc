@@ -1,6 +1,7 @@
 #include "client/cache/index_editor.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <bit>
@@ -21,8 +22,14 @@ bool IndexEditor::has_room(const Table& table, uint32_t used) const {
   expect_sound(used <= table.size());
   if (used % kStep != 0) return true;
   if (used == table.size()) return false;
-  return fallocate(index_.descriptor_.get(), 0, offset_in(index_.file_, &table[used]),
-                   kStep * sizeof table[0]) == 0;
+  const bool grew = fallocate(index_.descriptor_.get(), 0, offset_in(index_.file_, &table[used]),
+                              kStep * sizeof table[0]) == 0;
+  if (!grew && !std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "the index cannot grow ({}), so sets evict though the pool may have room; enlarge its file system",
+        std::generic_category().message(errno));
+  }
+  return grew;
 }
 
 template <typename Table>
@@ -92,8 +99,13 @@ void IndexEditor::seal_once() {
 std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
                                          std::span<const ValuePiece> pieces) {
   IndexHeader& header = index_.header();
-  const std::optional<LinkId> digest = add_link({}, LinkId{});
-  if (!digest) return std::nullopt;
+  const std::optional<LinkId> date =
+      is_shared(name.space) ? add_link(std::bit_cast<ValuePiece>(Dating()), LinkId{}) : LinkId{};
+  const std::optional<LinkId> digest = date ? add_link({}, *date) : std::nullopt;
+  if (!digest) {
+    remove_links(date.value_or(LinkId{}));
+    return std::nullopt;
+  }
   LinkId more = *digest;
   for (size_t index = pieces.size(); index-- > 1;) {
     const std::optional<LinkId> link = add_link(pieces[index], more);
@@ -122,6 +134,11 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   entry.state = word;
   index_.bucket_of(name) = id;
   return EntryRef(id, word);
+}
+
+bool IndexEditor::is_newest(EntryRef ref) const {
+  const Index::SeenEntries found = index_.walk(index_.name_in(ref.id()));
+  return !found.empty() && found.front().ref == ref;
 }
 
 bool IndexEditor::revoke(EntryRef ref) {

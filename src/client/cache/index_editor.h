@@ -19,6 +19,7 @@ class IndexEditor {
   std::optional<EntryRef> add(const HashedKey& name, uint64_t size, std::span<const ValuePiece> pieces);
   // Gives every value a checksum, if an earlier release left the index.
   void seal_once();
+  bool is_newest(EntryRef ref) const;  // of its key's entries
   // Makes a reservation's writer fail. False if the writer has finished.
   bool revoke(EntryRef ref);
   // Unlinks the entry, and makes its readers fail. Its bytes may be reused afterwards.
@@ -51,6 +52,7 @@ class IndexEditor {
 
   const Index& index_;
   int64_t allocated_ = 0;  // of the file, at the last trim
+  mutable bool has_warned_ = false;
 };
 
 }  // namespace tenure::cache

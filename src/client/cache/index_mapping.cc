@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 namespace tenure::cache {
 
@@ -13,6 +14,11 @@ struct ListedIndex {
 };
 
 namespace {
+
+constexpr size_t kWindowBytes = 64 << 10;
+static_assert(offsetof(IndexFile, buckets) <= kWindowBytes);
+
+constexpr size_t bytes_to_map(bool is_narrow) { return is_narrow ? 3 * kWindowBytes : sizeof(IndexFile); }
 
 std::atomic<ListedIndex*> listed_indexes = nullptr;
 struct sigaction earlier_action;
@@ -60,8 +66,27 @@ IndexFile* map(const Fd& file, size_t size) {
 
 }  // namespace
 
-IndexMapping::IndexMapping(const Fd& file, size_t size) : file_(map(file, size)), listed_(list(file_)) {
-  listed_.size = size;
+IndexMapping::IndexMapping(const Fd& file, bool is_narrow) : IndexMapping(file, bytes_to_map(is_narrow)) {
+  is_narrow_ = is_narrow;
+}
+
+IndexMapping::IndexMapping(const Fd& file, size_t bytes) : file_(map(file, bytes)), listed_(list(file_)) {
+  listed_.size = bytes;
+}
+
+void* IndexMapping::move_window_to(void* part) const {
+  char* const start = reinterpret_cast<char*>(file_);
+  const size_t offset = static_cast<char*>(part) - start;
+  const size_t number = offset < offsetof(IndexFile, entries) ? 0 : 1;
+  char* const window = start + (1 + number) * kWindowBytes;
+  // Unlike mmap(), it needs no descriptor. It fails once the mapping has turned into zeros, which then do.
+  if (const size_t first = offset - offset % kWindowBytes;
+      std::exchange(shown_[number], first) != first &&
+      remap_file_pages(window, kWindowBytes, 0, first / getpagesize(), MAP_NONBLOCK) != 0 &&
+      file_->header.preamble.magic == kMagic) {
+    throw_errno("cannot map the index");
+  }
+  return window + offset % kWindowBytes;
 }
 
 IndexMapping::~IndexMapping() {

@@ -10,7 +10,6 @@
 
 #include <csignal>
 
-#include "client/cache/epoch_record.h"
 #include "client/cache/host_socket.h"
 #include "client/cache/sessions.h"
 #include "client/cache/sharing/enrolment.h"
@@ -103,8 +102,8 @@ class Keeper {
         index_file_(keeper_file(agent_socket, "index")),
         holder_(worker, *index_),
         store_(*index_, holder_, take_over(worker)),
-        lender_(agent_socket, worker, *index_, store_.loans()),
-        upkeep_(loop_, worker, *index_, holder_, store_, lender_) {
+        lender_(worker, *index_, store_.loans()),
+        upkeep_(loop_, agent_socket, worker, *index_, holder_, store_, lender_) {
     read_sharing_file();
     read_unwiped();
     spdlog::info("serving head {} at {}, with {} values", worker.head(), socket_path().string(),
@@ -113,8 +112,9 @@ class Keeper {
   Keeper(const Keeper&) = delete;
   ~Keeper() { is_enrolled_ |= lender_.has_started(); }
 
-  // `service_lock` is for a keeper that was started on demand.
-  void serve(const Fd* service_lock) {
+  // `service_lock` is for a keeper that was started on demand. True if another worker should carry on: only
+  // that takes a former member off the devices' rolls, and it drops the shared values as it takes over.
+  bool serve(const Fd* service_lock) {
     index_->header().can_share = 1;
     // Users are already trying the path, and would take a lack of rights as final.
     const Path draft = socket_path() += ".new";
@@ -123,13 +123,13 @@ class Keeper {
     rename(draft, socket_path());
     const WatchedFile socket_file(socket_path());
     bool removed = false;
+    bool stopped = false;
     {
       if (is_enrolled_) lender_.start(!store_.has_shared_values());
       Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_, lender_);
-      bool stopped = false;
       const Fd signals = net::stop_signal_fd();
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
-      for (Instant needed = loop_.now(); !stopped && !removed;) {
+      for (Instant needed = loop_.now(); !stopped && !removed && !lender_.standing().holds_up_erasures;) {
         for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
           const bool waits = sessions.serve_waiting();
           const bool drains = upkeep_.drain_some();
@@ -143,7 +143,7 @@ class Keeper {
         holder_.tend();
         upkeep_.tend();
         const bool is_heir = !lender_.standing().enrolled.empty();
-        if (is_heir && !has_sharing_file_) write_sharing_file({});
+        if (is_heir) write_sharing_file();
         if (sessions.count() > 0 || store_.values() > 0 || is_heir) needed = loop_.now();
         stopped |=
             service_lock != nullptr && (service_waits(*service_lock) || loop_.now() > needed + kLinger);
@@ -153,15 +153,16 @@ class Keeper {
       sessions.close();
     }
     const bool shares = lender_.has_started();
-    lender_.stop();
     upkeep_.suspend();
+    lender_.stop();
     index_->header().can_share = 0;
     store_.close();
-    if (!removed && shares) write_sharing_file(record_epochs(*index_, store_));
+    if (!removed && shares) write_sharing_file();
     if (!removed && store_.values() > 0) write_unwiped();
-    if (!removed && store_.values() > 0 && holder_.hand_over()) return;
+    if (!removed && store_.values() > 0 && holder_.hand_over()) return !stopped;
     index_->retire();
     index_file_.remove();
+    return !stopped && !removed;
   }
 
  private:
@@ -171,19 +172,14 @@ class Keeper {
   Path sharing_path() const { return keeper_file(agent_socket_, "shared"); }
 
   void read_sharing_file() {
-    try {
-      if (!is_regular_file(sharing_path())) return;
-      is_enrolled_ = has_sharing_file_ = true;
-      restore_epochs(bytes_of_all(read_file(sharing_path())), *index_, store_);
-    } catch (const std::system_error& error) {
-      spdlog::warn("a drain may pass cleared values on: {}", error.what());
-    }
+    std::error_code unreadable;
+    if (is_regular_file(sharing_path(), unreadable)) is_enrolled_ = has_sharing_file_ = true;
   }
 
-  void write_sharing_file(ByteView epochs) {
-    has_sharing_file_ = true;
+  void write_sharing_file() {
+    if (std::exchange(has_sharing_file_, true)) return;
     try {
-      leave_to_next(sharing_path(), epochs);
+      leave_to_next(sharing_path(), {});
     } catch (const std::system_error& error) {
       spdlog::warn("the next keeper may not know that this host shares its cache: {}", error.what());
     }
@@ -226,6 +222,9 @@ class Keeper {
         if (enrolment.was_refused(index_->permit(piece.block()).era)) index_->withdraw(value);
       });
     }
+    std::set<uint64_t> eras;
+    for (const auto& [id, permit] : held) eras.insert(permit.era);
+    Steward::expire_before_serving(worker, *index_, shared, std::move(eras));
     return held;
   }
 
@@ -289,11 +288,18 @@ void run_keeper(const cluster::AgentSocket& named_socket, bool on_demand) {
   net::block_stop_signals();
   Worker worker = join_agent(agent_socket);
   // Without its lock, it is a later keeper that has retired the index.
-  for (bool damaged = false, is_enrolled = false; lock_file.stands(); damaged = true) {
+  for (bool damaged = false, is_enrolled = false; lock_file.stands();) {
     try {
-      Keeper(agent_socket, worker, damaged, is_enrolled).serve(on_demand ? &service_lock : nullptr);
-      break;
+      if (!Keeper(agent_socket, worker, std::exchange(damaged, false), is_enrolled)
+               .serve(on_demand ? &service_lock : nullptr))
+        break;
+      spdlog::warn(
+          "dropping the shared values: this host is no longer a member, and they hold up a delete or a "
+          "clear");
+      worker.close(1s);
+      worker = join_agent(agent_socket);
     } catch (const std::out_of_range& error) {
+      damaged = true;
       spdlog::warn("the index is damaged, so the cache starts empty: {}", error.what());
     }
   }

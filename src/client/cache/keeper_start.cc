@@ -42,7 +42,7 @@ class AgentsStart {
       throw NoKeeper("no keeper runs, and the agent cannot be asked for one: " + trouble_);
     if (!answer) return true;
     asking_ = {};
-    // One of 0.5.0 hangs up every time, and one that is ending only once.
+    // One that is ending hangs up only once.
     if (answer->type != "starting") return !std::exchange(has_hung_up_, true);
     due_at_ = now + kStartAgainAfter;
     const auto says = [&](const char* field) { return answer->fields.value(field, agent::Json()) == true; };

@@ -7,10 +7,12 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <stdexcept>
 
 #include "core/base/units.h"
 #include "core/protocol/drain_report.h"
+#include "core/protocol/word.h"
 
 namespace tenure::cache {
 
@@ -127,6 +129,15 @@ static_assert(sizeof(IndexEntry) == 64);
 // writer has put that there. A value that 0.3.0 stored may lack the digest, or the link.
 inline ValuePiece no_digest(EntryRef ref) { return std::bit_cast<ValuePiece>(~std::bit_cast<uint64_t>(ref)); }
 
+// A shared value's chain has yet another, with this as its `piece`, unless a keeper of 0.5.1 stored it.
+struct Dating {
+  static constexpr Duration kTick = 25ms;
+  static constexpr int64_t kEarliest = -(int64_t{1} << 34);
+
+  int64_t set_at : 35 = kEarliest;  // by the machine's monotonic clock, rounded down
+  uint64_t life : 29 = 0;           // the value of its namespace's `max_age`
+};
+
 struct PieceLink {
   std::atomic<ValuePiece> piece;
   std::atomic<LinkId> next;
@@ -147,6 +158,13 @@ struct SharedPermit {
   std::atomic<uint64_t> word;
   std::atomic<Era> era;
 };
+
+// In place of a permit's word, while the block is on its way to another host.
+constexpr uint64_t word_for_heir(Head heir) { return Word(Owner::offeree(heir, Incarnation{}), 0).bits(); }
+constexpr std::optional<Head> heir_in(uint64_t word) {
+  const Owner owner = Word(word).owner();
+  return owner.state() == BlockState::kOffered ? std::optional(owner.head()) : std::nullopt;
+}
 
 struct SilentDevice {
   std::atomic<Era> era;
@@ -181,8 +199,10 @@ struct IndexHeader {
   LinkId unused_links;
   std::atomic<uint64_t> evictions;
   std::atomic<uint64_t> sealed;     // every entry has a checksum. A keeper of 0.4.0 clears it as it stops
-  uint64_t unused;                  // and writes this
+  std::atomic<uint64_t> clears;     // the exception: it rises with each step of a shared namespace's clear
   std::atomic<uint64_t> can_share;  // the keeper that serves does
+  // Rises after values have come from another host, before `inherits` falls, and as one moves within this.
+  std::atomic<uint64_t> inheritances;
 
   alignas(64) std::atomic<uint32_t> any_erased;
   std::atomic<uint64_t> lacking_hints;  // a bit for each device that a set could not give one

@@ -22,7 +22,7 @@ struct SpaceName {
 
 class KeyNames {
  public:
-  // Only a shared namespace has an epoch.
+  // With an epoch, they are the names under which releases up to 0.5.1 stored a shared namespace's values.
   explicit KeyNames(const CacheOptions& options, ClearEpoch epoch = {});
 
   NamespaceId space_in(const Index& index) const {
@@ -31,7 +31,6 @@ class KeyNames {
   HashedKey in(const Index& index, std::string_view key) const {
     return options_.shared ? shared(key) : index.name_of(options_.name_space, key);
   }
-  ClearEpoch epoch() const { return ClearEpoch{prefix_.back()}; }
   // REQUIRES: the namespace is shared.
   HashedKey shared(std::string_view key) const;
 

@@ -44,24 +44,29 @@ void answer(FuzzedDataProvider& input) {
   const std::array<std::span<std::byte>, 2> rooms{buffers[0], buffers[1]};
   std::array<Sought, 2> keys{{{{.most = kRoom}, std::span(rooms).first(1)},
                               {{.least = kRoom, .most = kRoom}, std::span(rooms).last(1)}}};
-  Answers answers(1 << 20);
+  Answers answers(1 << 20, TestPasses::run_of);
   answers.expect(0, Head{}, Errand::kGet, std::array{&keys.front(), &keys.back()});
   while (input.remaining_bytes() > 0) {
-    const Delivery label{number(input, 0),
-                         number(input, kRoom),
-                         {static_cast<Head>(number(input, 0))},
-                         static_cast<Delivery::Part>(number(input, 2))};
-    Bytes bytes(input.ConsumeIntegralInRange<size_t>(0, kRoom + 1), std::byte{1});
-    while (label.part == Delivery::Part::kNote && input.ConsumeBool()) {
+    Delivery label{number(input, 0),
+                   0,
+                   {static_cast<Head>(number(input, 0))},
+                   static_cast<Delivery::Part>(number(input, 4))};
+    Bytes bytes;
+    while (input.ConsumeBool()) {
       const uint64_t size = number(input, kRoom + 1);
       append(bytes, bytes_of(AnswerPart{
                         static_cast<uint32_t>(number(input, 2)), static_cast<Finding>(number(input, 3)), size,
                         digest_of<const std::byte>(std::array{ByteView(ones)}, std::min(size, kRoom)),
                         number(input, kRoom), number(input, kRoom)}));
     }
+    Bytes enclosed(input.ConsumeIntegralInRange<size_t>(0, kRoom + 1), std::byte{1});
+    while (input.ConsumeBool())
+      append(enclosed, bytes_of(Range{Address{number(input, 1)}, number(input, kRoom), Word(3)}));
+    append(bytes, enclosed);
+    label.enclosed = input.ConsumeBool() ? enclosed.size() : number(input, kRoom);
     answers.take(number(input, 1) % kMaxDevices, label, bytes);  // no letter states its device
   }
-  answers.finish();
+  answers.finish(TestPasses{std::string(kRoom, '\1')});
   insist(answers.are_complete());
   for (const Sought& key : keys) {
     const uint64_t filled = key.finding == Finding::kEnclosed ? key.size : 0;

@@ -1,6 +1,5 @@
 #include "client/cache/relocation.h"
 
-#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include "client/library/grant_reader.h"
@@ -13,18 +12,15 @@ namespace {
 constexpr BlockCount kMostAtOnce = 16;
 constexpr BlockCount kMostFrozen = 128;  // one part in so many
 constexpr Duration kCopyTimeout = 5s;
-// In which a quota's parts move between devices, or other hosts make room.
-constexpr Duration kRoomComesWithin = 2s;
-constexpr size_t kEvictionsGrowBy = 4;
+// A share may be too small for a moment, as when a manager has yet to hear of a host's drain.
+constexpr Duration kShareSettles = 2s;
+constexpr Duration kReadingLasts = 2s;
 // The room under a quota is used once in each round of the managers. So one part in so many of the blocks
 // makes way for the rest, which then take as many rounds.
 constexpr size_t kRoundsAtQuota = 32;
 constexpr Duration kLongestRefusal = 1s;
 constexpr Duration kTargetPatience = 1s;
-constexpr Duration kSurveyPatience = 250ms;  // for which the keeper serves nobody
 constexpr Duration kTryAgainAfter = 100ms;
-// What is left of a quota may be of no use, as when only full devices could have it.
-constexpr Duration kQuotaMovesWithin = 30s;
 // A claim passes over the device that it favours while that seems full or slow, and a device that has
 // refused the keeper is asked again only after 2 s.
 constexpr Duration kMisplacedForAtMost = 5s;
@@ -54,9 +50,7 @@ void Relocation::add(std::span<const BlockId> ids, std::span<const uint64_t> ask
   added_at_ = Instant::clock::now();
   if (waiting_.empty() && frozen_.empty() && !copying_.valid()) {
     moved_at_ = tried_at_ = added_at_;
-    refused_for_ = 0s;
-    next_eviction_ = 1;
-    has_yielded_ = false;
+    excess_.reset();
   }
   for (const BlockId id : ids) waiting_.push_back({id, holder_.permit(id)});
 }
@@ -69,15 +63,11 @@ bool Relocation::step() {
     finish(copying_.get());
     asked_while_copying_.clear();
   }
-  if (waiting_.empty() && frozen_.empty()) return holder_.has_replaced();
+  const bool has_work = !waiting_.empty() || !frozen_.empty();
+  if (std::exchange(states_demand_, has_work) != has_work) library::GrantReader::set_moves(worker_, has_work);
+  if (!has_work) return holder_.has_replaced();
   drop_undrained();
-  const Instant now = Instant::clock::now();
-  if (frozen_.empty() && lender_.inherits()) {
-    // A drained host may need each block that it frees for its next values.
-    has_yielded_ = true;
-    moved_at_ = tried_at_ = now;
-    refused_for_ = 0s;
-  } else if (frozen_.empty() && now >= try_again_at_) {
+  if (frozen_.empty() && Instant::clock::now() >= try_again_at_) {
     const BlockCount most = std::clamp<BlockCount>(store_.block_count() / kMostFrozen, 1, kMostAtOnce);
     for (; frozen_.size() < most && !waiting_.empty(); waiting_.pop_back()) {
       if (still_holds(waiting_.back()) && store_.freeze(waiting_.back().id))
@@ -97,7 +87,7 @@ bool Relocation::step() {
 // All to one device, so that the prompts which lay together still do.
 std::optional<Era> Relocation::choose_target() const {
   const auto devices =
-      library::GrantReader::survey(worker_, std::max(added_at_, Instant::clock::now() - kRoomComesWithin));
+      library::GrantReader::survey(worker_, std::max(added_at_, Instant::clock::now() - kReadingLasts));
   std::vector<Era> eras = lender_.confinement();
   std::ranges::copy(holder_.eras(), std::back_inserter(eras));
   for (const Era era : eras) {
@@ -135,14 +125,14 @@ void Relocation::keep_within_reach_of_deletes(Moves& moves) {
   const Standing standing = lender_.standing();
   const Instant now = Instant::clock::now();
   // Once it has waited in vain, the next blocks do not wait again.
-  const bool may_do_better = now < moved_at_ + kMisplacedForAtMost && now > made_way_at_ + kRoomComesWithin;
+  const bool may_do_better = now < moved_at_ + kMisplacedForAtMost && now > made_way_at_ + kReadingLasts;
   for (Move& move : moves) {
     if (!move.copy || !still_holds(move) || !store_.has_shared_values()) continue;
     const Era era{move.copy->permit(0).era};
     if (std::ranges::count(standing.enrolled, era) > 0) continue;
     if (std::ranges::count(standing.refusing, era) > 0 && !may_do_better) {
-      report({move.id}, &DrainReport::Dropped::out_of_reach, true);
       store_.evict_shared_values_in(move.id);
+      reporter_.flush();
       made_way_at_ = now;
     } else {
       move.copy.reset();
@@ -166,38 +156,15 @@ void Relocation::finish(Moves moves) {
       waiting_.push_back(std::move(move));
     }
   }
-  if (!found_room) return judge_failure(failed, met_quota);
-  moved_at_ = tried_at_ = now;
-  refused_for_ = 0s;
-  next_eviction_ = 1;
-}
-
-// Only a lack of room costs values. A busy or silent device, or absent managers, cost time.
-void Relocation::judge_failure(bool failed, bool met_quota) {
-  const Instant now = Instant::clock::now();
-  const Instant before = std::exchange(tried_at_, now);
+  if (found_room) moved_at_ = now;
   // Soon at first, since under a quota the room is that of the block which has just moved.
   try_again_at_ = now + std::min((now - moved_at_) / 2, kTryAgainAfter);
-  drop_undrained();
-  const auto devices =
-      library::GrantReader::survey(worker_, std::max(before, now - kCopyTimeout) - kLongestRefusal);
-  // While the drained device itself is silent, no eviction would end its drain.
-  if (waiting_.empty() || !devices.drains.contains(waiting_.front().from.era)) return;
-  if (devices.host_is_drained.value_or(false)) return;  // so its values go to other hosts
-  const bool awaits_managers = met_quota && devices.quota_left > 0;
-  if (failed || !devices.all_up || devices.lacks_one || holder_.has_replaced() ||
-      (met_quota && devices.quota_is_stuck)) {
-    refused_for_ = 0s;
-    return;
+  if (found_room || failed) {
+    excess_.reset();
+  } else {
+    shrink_to_share(met_quota);
   }
-  refused_for_ += std::min(now - before, kLongestRefusal);
-  if (!devices.host_may_hold || refused_for_ <= (awaits_managers ? kQuotaMovesWithin : kRoomComesWithin))
-    return;
-  // Only once, since others may take the room that this makes.
-  if (!met_quota && std::exchange(has_yielded_, false) && evict_colder_elsewhere(devices.drains)) return;
-  const bool is_at_quota = met_quota && !awaits_managers;
-  if (is_at_quota || next_eviction_ == kEvictionsGrowBy) refused_for_ = 0s;
-  evict_coldest(is_at_quota ? (waiting_.size() - 1) / kRoundsAtQuota + 1 : next_eviction_);
+  tried_at_ = Instant::clock::now();
 }
 
 void Relocation::drop_undrained() {
@@ -207,62 +174,32 @@ void Relocation::drop_undrained() {
   }
 }
 
-void Relocation::report(const std::set<BlockId>& ids, Cause cause, bool only_shared) {
-  const uint64_t count = store_.count_values([&](const IndexEntry& entry) {
-    return (!only_shared || is_shared(entry.space)) && store_.has_piece_in(entry, ids);
-  });
-  reporter_.change([&](DrainReport& report) {
-    if (report.series == 0) report.series = randombytes_random() | 1;
-    report.by_devices.*cause += count;
-  });
+BlockCount Relocation::above_share(bool met_quota) const {
+  const auto devices = library::GrantReader::survey(worker_, std::max(added_at_, tried_at_ - kReadingLasts));
+  // A drained host's values go to other hosts.
+  if (!devices.share || devices.host_is_drained.value_or(true)) return 0;
+  if (waiting_.empty() || holder_.has_replaced() || store_.block_count() < *devices.share) return 0;
+  // A block is held twice while it moves, and a quota counts both.
+  const BlockCount way = met_quota ? (waiting_.size() - 1) / kRoundsAtQuota + 1 : 0;
+  return std::max(store_.block_count() - *devices.share, way);
 }
 
-void Relocation::suspend() {
-  if (!waiting_.empty() || !frozen_.empty() || copying_.valid()) return;
-  reporter_.change([](DrainReport& report) {
-    report.series = 0;
-    report.by_devices = {};
-  });
-}
-
-// A request does not say why it is made. A drain has made the pool smaller, so it is to blame unless the
-// devices show otherwise.
-void Relocation::note_shortage(std::span<const BlockId> given_up) {
-  const auto devices = library::GrantReader::await_survey(worker_, kSurveyPatience);
-  if (devices.is_above_quota) return;
-  if (devices.all_read && std::ranges::none_of(devices.drains | std::views::values, std::identity())) return;
-  report({given_up.begin(), given_up.end()}, &DrainReport::Dropped::without_room);
-}
-
-// Heirlooms take free room however cold they are, and it may have been the room for these moves.
-bool Relocation::evict_colder_elsewhere(const std::map<uint64_t, bool>& drains) {
-  const auto lacking =
-      std::ranges::count_if(waiting_, [this](const Move& move) { return still_holds(move); });
-  std::vector<BlockId> ids = store_.coldest_blocks(
-      static_cast<BlockCount>(lacking), [&](BlockId id) { return drains.contains(raw(store_.era_of(id))); });
-  std::erase_if(ids, [&](BlockId id) { return drains.at(raw(store_.era_of(id))); });
-  if (ids.empty()) return false;
-  spdlog::info("giving back {} blocks on other devices, to make room for hotter ones", ids.size());
-  evict({ids.begin(), ids.end()});
-  refused_for_ = 0s;
-  return true;
-}
-
-// A few at first, since other hosts may yet make room for the rest.
-void Relocation::evict_coldest(size_t count) {
-  std::set<BlockId> ids;
-  for (; ids.size() < count && !waiting_.empty(); waiting_.pop_front()) {
-    if (still_holds(waiting_.front())) ids.insert(waiting_.front().id);
-  }
-  next_eviction_ = std::min<size_t>(kEvictionsGrowBy * next_eviction_, kMaxCacheBlocks);
-  spdlog::info("giving back {} blocks, for which the other devices have no room", ids.size());
-  evict(ids);
-}
-
-void Relocation::evict(const std::set<BlockId>& ids) {
-  report(ids, &DrainReport::Dropped::without_room);
-  store_.evict_blocks(std::vector(ids.begin(), ids.end()));
-  tried_at_ = Instant::clock::now();
+// The coldest go, wherever they lie, and so make room for the rest.
+void Relocation::shrink_to_share(bool met_quota) {
+  drop_undrained();
+  const BlockCount above = above_share(met_quota);
+  if (above == 0) return excess_.reset();
+  const Duration since_last = std::min(Instant::clock::now() - tried_at_, kLongestRefusal);
+  excess_ = excess_ ? Excess{std::min(excess_->least, above), excess_->lasted + since_last} : Excess{above};
+  if (excess_->lasted < kShareSettles) return;
+  const std::vector<BlockId> ids = store_.coldest_blocks(excess_->least);
+  excess_.reset();
+  spdlog::info("giving back {} blocks, which lie above this cache's share of the other devices", ids.size());
+  store_.evict_values_in(ids, CacheEvent::kAskedBack);
+  reporter_.flush();
+  store_.evict_blocks(ids);
+  store_.limit_growth(store_.block_count(), kShareSettles);  // or sets would take the room
+  std::erase_if(waiting_, [this](const Move& move) { return !still_holds(move); });
 }
 
 }  // namespace tenure::cache

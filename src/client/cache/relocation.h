@@ -2,13 +2,18 @@
 //
 // A block is copied whole, and its place in the index then names the copy. No entry changes, so a move races
 // with no set, delete or clear.
+//
+// A lack of room is no reason to evict. The blocks that wait count in the cache's demand, so the managers
+// give it a share of the devices that stay, and have others make that room. It gives up only what lies above
+// that share. With no manager, or while a device that may have room is away, it has no share, and waits.
 #pragma once
 
 #include <deque>
 #include <future>
 
 #include "client/cache/block_holder.h"
-#include "client/cache/departure.h"
+#include "client/cache/drain_reporter.h"
+#include "client/cache/sharing/lender.h"
 
 namespace tenure::cache {
 
@@ -19,13 +24,8 @@ class Relocation {
 
   // `asked` may name more, that are claimed and not yet the store's. REQUIRES: the coldest come first.
   void add(std::span<const BlockId> ids, std::span<const uint64_t> asked);
-  // It never waits. True while there is more to do. Blocks for which there is no room are evicted.
+  // It never waits. True while there is more to do.
   bool step();
-  // To be called before the cache gives up these blocks for others' claims.
-  void note_shortage(std::span<const BlockId> given_up);
-  // The keeper ends. A later drain's command may find no count to start from, so only a drain that is under
-  // way leaves its count to the next keeper.
-  void suspend();
 
  private:
   struct Move {
@@ -36,6 +36,11 @@ class Relocation {
     bool met_quota = false;
   };
   using Moves = std::vector<Move>;
+  // Of the blocks above the share, at each of the latest refusals.
+  struct Excess {
+    BlockCount least = 0;
+    Duration lasted{};  // without this process's own pauses
+  };
 
   static Moves copy(Worker& worker, Moves moves, std::optional<Era> target);
   std::optional<Era> choose_target() const;
@@ -43,13 +48,8 @@ class Relocation {
   void keep_within_reach_of_deletes(Moves& moves);
   void finish(Moves moves);
   void drop_undrained();
-  void judge_failure(bool failed, bool met_quota);
-  using Cause = uint32_t DrainReport::Dropped::*;
-  void report(const std::set<BlockId>& ids, Cause cause, bool only_shared = false);
-  // False if no block on a device that serves is colder than those that wait.
-  bool evict_colder_elsewhere(const std::map<uint64_t, bool>& drains);
-  void evict_coldest(size_t count);
-  void evict(const std::set<BlockId>& ids);
+  BlockCount above_share(bool met_quota) const;
+  void shrink_to_share(bool met_quota);
 
   Worker& worker_;
   BlockHolder& holder_;
@@ -63,11 +63,10 @@ class Relocation {
   Instant added_at_{};
   Instant moved_at_{};
   Instant tried_at_{};
-  Duration refused_for_{};  // since the last move, without this process's own pauses
+  std::optional<Excess> excess_;
   Instant made_way_at_{};
   Instant try_again_at_{};
-  size_t next_eviction_ = 1;  // blocks
-  bool has_yielded_ = false;  // to a drained host's offers
+  bool states_demand_ = false;
 };
 
 }  // namespace tenure::cache

@@ -51,6 +51,7 @@ class Sessions {
     std::optional<Instant> holds_up_drain_since;
     std::optional<RoomRequest> waiting;    // for a device to answer the keeper's claims, or for other writers
     uint64_t turn = 0;                     // of its latest set, among all
+    bool is_at_limit = false;              // of its namespace, and waits for more room
     bool asks_again = false;               // and so keeps its turn
     std::optional<Contention> contention;  // while other sets have its room
     std::optional<StatsRequest> wants_stats;
@@ -69,7 +70,6 @@ class Sessions {
   void explain_refusal(const RoomRequest& wanted, bool crowded, bool is_unheard);
   // True if it got no room only because other sets have it for now.
   bool reserve(UserSession& session, const RoomRequest& wanted);
-  Placement inherit(UserSession& session, const KeeperRequest& request, const WantedForHeirloom& wanted);
   bool lender_answers_for(const UserSession& session) const;
   // How many bytes it may reserve, and still leave the room for which earlier sets wait.
   uint64_t allowance(const UserSession& session, NamespaceId space) const;
@@ -92,7 +92,6 @@ class Sessions {
   Homes homes_;
   uint64_t turns_ = 0;
   std::map<std::string_view, Instant> explained_until_;  // by a refusal's reason
-  bool met_old_user_ = false;
   Instant last_reservation_{};
   Instant poll_until_{};
   const Instant all_back_at_;            // when the last keeper's users have stated their capacities again

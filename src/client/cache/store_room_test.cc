@@ -35,26 +35,6 @@ TEST(Store, PutsALargeValueIntoSmallGapsBeforeItEvicts) {
   EXPECT_EQ(cache.store->values(), 129);
 }
 
-// A namespace begins again with a lower epoch once the devices have lost their memory.
-TEST(Store, ErasesNoValueByAnEpochThatWasReadBeforeItsSet) {
-  TestCache cache;
-  const auto set = [&](uint64_t key, ClearEpoch epoch) {
-    const HashedKey name{{key, key}, shared_id(1)};
-    const EntryRef reserved = cache.store->reserve(name, 1).value();
-    cache.store->note_epoch(reserved, epoch);
-    cache.finish(reserved);
-    return name;
-  };
-  set(1, ClearEpoch{9});
-  cache.store->loans().note_epoch(shared_id(1), ClearEpoch{9});
-  const HashedKey later = set(2, ClearEpoch{5});
-  cache.store->tend(false);
-  EXPECT_TRUE(cache.index->find(later, 1s));
-  cache.store->loans().note_epoch(shared_id(1), ClearEpoch{6});
-  cache.store->tend(false);
-  EXPECT_FALSE(cache.index->find(later, 1s));
-}
-
 // Its first pieces lie on both sides of each small value, whose room then merges with nothing.
 TEST(Store, ALargeValueGetsTheRoomBetweenItsOwnPieces) {
   constexpr uint64_t kAll = 32 * kBlockBytes;

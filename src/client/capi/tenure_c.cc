@@ -257,7 +257,7 @@ tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_rel
     worker->on_release_request([=](const tenure::ReleaseRequest& asked) {
       const tenure_release_request request{asked.amount,      asked.blocks.data(), asked.blocks.size(),
                                            asked.tag.c_str(), asked.to_defragment, asked.shortage,
-                                           asked.drain};
+                                           asked.drain,       asked.within.first,  asked.within.count};
       listener(&request, context);
     });
   });

@@ -21,6 +21,7 @@ Permit permit_for(const Holding& holding, const worker::TableEntry& entry) {
 }
 
 uint64_t tombstone_of(const Permit& permit) { return permit.word ^ permit.era; }
+bool every(uint64_t /*block*/) { return true; }
 off_t place_of(uint64_t block) { return static_cast<off_t>(block * sizeof(uint64_t)); }
 
 }  // namespace
@@ -41,23 +42,41 @@ Permit DroppedPermits::issue(Holding& holding, size_t index) const {
   }
   auto before = Holding::Permits::kNone;
   holding.permits.compare_exchange_strong(before, Holding::Permits::kIssued);
-  const bool held = before != Holding::Permits::kEnded && !holding.let_go;
-  if (held && has(permit)) put(permit.block, std::array<uint64_t, 1>{});  // the generation has wrapped
+  if (holding.let_go || !has(permit)) return permit;
+  const MutexLock lock(mutex_);
+  // The generation has wrapped.
+  if (holding.permits == Holding::Permits::kIssued) put(permit.block, std::array<uint64_t, 1>{});
   return permit;
 }
 
 void DroppedPermits::end_all(Holding& holding) const {
-  if (holding.permits.exchange(Holding::Permits::kEnded) == Holding::Permits::kIssued)
-    end_those(holding, [](uint64_t /*block*/) { return true; });
+  const MutexLock lock(mutex_);
+  if (holding.permits.exchange(Holding::Permits::kEnded) == Holding::Permits::kIssued) mark(holding, every);
+}
+
+// Also if none has been issued, since one may be while the give is open.
+void DroppedPermits::suspend(Holding& holding) const {
+  const MutexLock lock(mutex_);
+  if (holding.permits == Holding::Permits::kEnded) return;
+  holding.permits = Holding::Permits::kGiving;
+  mark(holding, every);
+}
+
+void DroppedPermits::resume(Holding& holding) const {
+  const MutexLock lock(mutex_);
+  if (holding.permits != Holding::Permits::kGiving) return;
+  holding.permits = Holding::Permits::kIssued;
+  mark(holding, every, /*revives=*/true);
 }
 
 void DroppedPermits::end(const Holding& holding, std::span<const uint64_t> blocks) const {
   if (holding.permits != Holding::Permits::kIssued) return;
   const std::set named(blocks.begin(), blocks.end());
-  end_those(holding, [&named](uint64_t block) { return named.contains(block); });
+  mark(holding, [&named](uint64_t block) { return named.contains(block); });
 }
 
-void DroppedPermits::end_those(const Holding& holding, absl::FunctionRef<bool(uint64_t)> named) const {
+void DroppedPermits::mark(const Holding& holding, absl::FunctionRef<bool(uint64_t)> named,
+                          bool revives) const {
   if (holding.let_go || holding.tenancy->session.lost()) return;  // the blocks may be another claim's by now
   std::array<uint64_t, 128> tombstones{};                         // of a run of blocks, which go in one write
   uint64_t first = 0;
@@ -70,7 +89,7 @@ void DroppedPermits::end_those(const Holding& holding, absl::FunctionRef<bool(ui
     if (count == tombstones.size() || permit.block != first + count) {
       put(std::exchange(first, permit.block), std::span(tombstones).first(std::exchange(count, 0)));
     }
-    tombstones[count++] = tombstone_of(permit);
+    tombstones[count++] = revives ? 0 : tombstone_of(permit);
   }
   put(first, std::span(tombstones).first(count));
 }

@@ -11,6 +11,7 @@
 #include <atomic>
 
 #include "client/worker/front/holding.h"
+#include "core/base/mutex.h"
 #include "tenure/permit.h"
 
 namespace tenure::library {
@@ -23,16 +24,22 @@ class DroppedPermits {
   Permit issue(worker::Holding& holding, size_t index) const;
   // Ends the permits of a claim that is about to be let go, or of some of its blocks.
   void end(worker::Holding& holding) const {
-    if (holding.permits == worker::Holding::Permits::kIssued) end_all(holding);
+    if (holding.permits != worker::Holding::Permits::kNone) end_all(holding);
   }
   void end(const worker::Holding& holding, std::span<const uint64_t> blocks) const;
+  // Permits rest from the start of a give until it is refused. Once it may have succeeded, ending them could
+  // overwrite the tombstone of a sibling that has accepted and dropped the block.
+  void suspend(worker::Holding& holding) const;
+  void resume(worker::Holding& holding) const;
   bool has(const Permit& permit) const;
 
  private:
   void end_all(worker::Holding& holding) const;
-  void end_those(const worker::Holding& holding, absl::FunctionRef<bool(uint64_t block)> named) const;
+  void mark(const worker::Holding& holding, absl::FunctionRef<bool(uint64_t block)> named,
+            bool revives = false) const;
   void put(uint64_t first_block, std::span<const uint64_t> tombstones) const;
 
+  mutable Mutex mutex_;  // so that a claim's tombstones follow its `permits`
   Fd file_;
   std::atomic<int> fd_ = -1;
   std::atomic<int> refusal_ = 0;  // a sandbox's error for any write to the file

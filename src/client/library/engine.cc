@@ -53,6 +53,9 @@ void Engine::begin_joining(const ConnectOptions& options, const cluster::AgentSo
     }
   };
   events.shared_permits = [this](Fd file) { dropped_permits_.use(std::move(file)); };
+  core_.extents().watch_gives([this](worker::Holding& holding, bool is_giving) {
+    is_giving ? dropped_permits_.suspend(holding) : dropped_permits_.resume(holding);
+  });
   events.rung = [this](DeviceIndex device) {
     shared_loop_.mutex.assume_held();
     core_.extents().ring(raw(device));

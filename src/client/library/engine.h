@@ -261,10 +261,10 @@ class Engine : public std::enable_shared_from_this<Engine> {
 
   const OwningProcess process_;
   const std::function<bool()> interrupted_;
+  DroppedPermits dropped_permits_;
   SharedLoop shared_loop_{core_};
   worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
   worker::Stock& stock_ = core_.stock();
-  DroppedPermits dropped_permits_;
   std::shared_ptr<Listener> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;

@@ -30,7 +30,7 @@ bool GrantReader::update(const Worker& worker, Grant& grant) {
   return std::exchange(grant, latest) != latest;
 }
 
-GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
+GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since, std::optional<uint64_t> only) {
   Devices devices;
   worker.engine_->prompt([&](worker::WorkerCore& core) {
     const worker::Router& router = core.router();
@@ -39,28 +39,35 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since) {
     devices.all_read = survey.has_read(router.serving(), since);
     devices.lacks_one = survey.lacks_a_device();
     const std::optional<worker::Survey::Quota> quota = survey.quota(since);
-    devices.host_may_hold = devices.all_read && (!quota || quota->blocks > 0);
     if (quota) devices.quota_left = std::max<int64_t>(quota->left, 0);
-    devices.is_above_quota = quota && quota->left < 0;
-    devices.quota_is_stuck = quota && !quota->movable && router.serving().count() > 1;
     if (router.answering().any() && survey.has_read(router.answering(), since)) {
       const std::optional<worker::Survey::Quota> shown = survey.quota(router.answering(), since);
       devices.host_is_drained = shown && shown->blocks == 0;
     }
+    worker::DeviceSet may_grant = router.serving();
     for (const size_t device : worker::members(router.live())) {
-      if (survey.has_read(worker::DeviceSet().set(device), since))
-        devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];
+      if (!survey.has_read(worker::DeviceSet().set(device), since)) continue;
+      devices.drains[router.tenancy(device)->session.era()] = survey.draining()[device];
+      may_grant[device] = !survey.draining()[device];
     }
-    survey.refresh(router.serving(), std::max(since, router.runtime().now() - kReadingLasts));
+    const worker::FairShare& share = core.room().share();
+    if (share.figures() && !devices.lacks_one &&
+        (may_grant & ~worker::DeviceSet(share.figures()->counted)).none())
+      devices.share = share.limit();
+    devices.report = survey.drain_report();
+    const std::optional<size_t> one = only ? device_of(router, only) : std::nullopt;
+    survey.refresh(one ? worker::DeviceSet().set(*one) : router.serving(),
+                   std::max(since, router.runtime().now() - kReadingLasts));
   });
   return devices;
 }
 
-GrantReader::Devices GrantReader::await_survey(const Worker& worker, Duration patience) {
+GrantReader::Devices GrantReader::await_survey(const Worker& worker, Duration patience,
+                                               std::optional<uint64_t> only) {
   Devices devices;
   poll_until(patience, 50us, [&, since = Instant::clock::now()] {
-    devices = survey(worker, since);
-    return devices.host_is_drained.has_value();
+    devices = survey(worker, since, only);
+    return devices.host_is_drained.has_value() || (only && devices.drains.contains(*only));
   });
   return devices;
 }
@@ -80,22 +87,37 @@ bool GrantReader::await_device(const Worker& worker, uint64_t era, Duration pati
   return drains.contains(era) && !drains[era];
 }
 
-void GrantReader::set_modest(const Worker& worker, bool modest) {
-  worker.engine_->with_core([modest](worker::WorkerCore& core) { core.room().demand().set_modest(modest); });
+std::vector<Claim> GrantReader::split(const Worker& worker, Claim& claim) {
+  worker::Holding* const whole = worker.holding_of(claim);
+  std::vector<worker::Holding*> parts;
+  worker.engine_->with_core([&](worker::WorkerCore& core) {
+    for (worker::Handle& part : core.split(whole)) parts.push_back(part.detach());
+  });
+  std::vector<Claim> claims;
+  for (worker::Holding* const part : parts) claims.push_back(worker.engine_->to_claim(part));
+  return claims;
 }
 
-void GrantReader::set_need(const Worker& worker, std::optional<BlockCount> blocks) {
-  worker.engine_->with_core([blocks](worker::WorkerCore& core) { core.room().demand().set_need(blocks); });
+void GrantReader::set_need(const Worker& worker, BlockCount lacks, BlockCount whole) {
+  worker.engine_->with_core([=](worker::WorkerCore& core) { core.room().demand().set_need(lacks, whole); });
 }
 
-void GrantReader::report_drains(const Worker& worker, const DrainReport& report) {
-  worker.engine_->prompt([&report](worker::WorkerCore& core) {
-    for (const size_t device : worker::members(core.router().answering())) {
-      worker::DeviceSession& session = core.router().tenancy(device)->session;
-      const uint64_t slot = Layout::slot_index(session.identity().head, session.identity().slot);
-      if (!session.claims().features().has(Feature::kDrainReports)) continue;
-      std::ignore =
-          session.claims().store(session.layout().labels.at(slot) + kDrainReportOffset, bytes_of(report));
+void GrantReader::set_moves(const Worker& worker, bool moves) {
+  worker.engine_->with_core(
+      [moves](worker::WorkerCore& core) { core.room().demand().set_kind(WorkerRecord::kMoves, moves); });
+}
+
+void GrantReader::report_drains(const Worker& worker, const DrainReport& report, size_t devices) {
+  worker.engine_->prompt([&](worker::WorkerCore& core) {
+    const worker::Router& router = core.router();
+    const Head head = router.grant().head;
+    for (size_t step = 0; step < router.devices() && devices > 0; ++step) {
+      const size_t device = (home_of(head, router.devices()) + step) % router.devices();
+      if (!router.answers(device)) continue;
+      worker::DeviceSession& session = router.tenancy(device)->session;
+      if (!session.claims().features().has(Feature::kEvictionCounts)) continue;
+      std::ignore = session.claims().store(session.layout().drain_reports.at(raw(head)), bytes_of(report));
+      --devices;
     }
   });
 }
@@ -106,6 +128,15 @@ void GrantReader::accept_only_in(const Worker& worker, const std::set<uint64_t>&
 
 std::shared_ptr<agent::CountFile> GrantReader::count_file(const Worker& worker) {
   return worker.engine_->count_file();
+}
+
+void GrantReader::use_trunk(const Worker& worker, uint64_t era) {
+  worker.engine_->with_core([era](worker::WorkerCore& core) {
+    const std::optional<size_t> device = device_of(core.router(), era);
+    if (!device) return;
+    worker::Stripes& links = core.router().tenancy(*device)->session.bulk().links();
+    if (!links.take(/*is_light=*/false)) links.make_way(/*is_light=*/false);
+  });
 }
 
 void GrantReader::favour(const Worker& worker, std::optional<uint64_t> era) {

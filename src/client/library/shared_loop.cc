@@ -14,10 +14,13 @@
 namespace tenure::library {
 namespace {
 
-// How long the loop may go unturned after a blocking call, in the hope of another. It is less while an
+// How long the loop may go unturned after many blocking calls, in the hope of another. It is less while an
 // asynchronous call waits for news, as an accept does.
 constexpr Duration kLull = 5ms;
 constexpr Duration kLullWithCallbacks = 1ms;
+// To stop and resume the background thread's watch costs a call two system calls. So after this many turns it
+// begins a lull, and goes on with those while each has as many.
+constexpr uint64_t kManyTurns = 64;
 // The thread that turned last has the loop's memory in its cache, so it gets this long to come back.
 constexpr Duration kGrace = 2us;
 // Waking each sleeping caller costs the turning thread a system call, and meanwhile the others' spins run out
@@ -47,8 +50,9 @@ constinit thread_local net::Spinner spinner;
 void SharedLoop::start_background(std::shared_ptr<void> owner) {
   const MutexLock lock(mutex);
   loop.allow_threads();
+  lookout_.emplace(loop);
   // The program's signals are for its own threads.
-  const SignalsHeldOff held_off;
+  const SignalsHeldOff held_off(SIGBUS);
   std::promise<void> prepared;  // it must have its thread-local memory before the program can use up the rest
   const std::future<void> ready = prepared.get_future();
   background_ = std::thread([this, owner = std::move(owner), prepared = std::move(prepared)]() mutable {
@@ -65,8 +69,7 @@ void SharedLoop::stop() {
     const MutexLock lock(mutex);
     stopped_ = true;
     background = std::move(background_);
-    background_woken_.notify_one();
-    loop.wake();
+    wake();
     run_callbacks(kAnyNesting);
     await_running_callbacks();
   }
@@ -285,6 +288,7 @@ void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<
 void SharedLoop::turn(Instant until, unsigned levels) noexcept {
   if (!turning()) turner_ = std::this_thread::get_id();
   ++turns_;
+  if (rest_ == Rest::kWatching) lookout_->loop_entry.want(0);
   in_turn_ = true;
   loop.set_attended(leaders_ + followers_.size() + callbacks_expected_ > 0);
   loop.turn(may_run_callbacks(levels) ? Instant() : until, &mutex);
@@ -315,7 +319,7 @@ void SharedLoop::run_callbacks(unsigned levels) {
     // One of them may have set a poll_for's `done`, or the thread in the loop may have had to leave others.
     if ((polling_for_ > 0 || !callbacks_.empty()) && !may_turn()) loop.wake();
   }
-  if (!callbacks_.empty() && runner_ == std::thread::id()) background_woken_.notify_one();
+  if (!callbacks_.empty() && runner_ == std::thread::id()) wake_background();
 }
 
 // Sends what is queued. Unless another thread is turning the loop, leaves it to whoever needs it turned.
@@ -329,8 +333,11 @@ void SharedLoop::step_aside() {
     followers_.front()->nudge();
     CallerFlag::wake(followers_.front());
   }
-  if (crowded() || (followers_.empty() && callbacks_expected_ > 0 && background_should_turn())) {
-    background_woken_.notify_one();
+  if (rest_ == Rest::kWatching) {
+    const bool needed = crowded() || !callbacks_.empty() || turns_ >= turns_before_rest_ + kManyTurns;
+    needed || loop.doze() < rest_ends_ ? wake_background() : lookout_->loop_entry.want(EPOLLIN);
+  } else if (crowded() || (followers_.empty() && callbacks_expected_ > 0 && background_should_turn())) {
+    wake_background();
   }
 }
 
@@ -367,11 +374,38 @@ void SharedLoop::make_way() {
   mutex.lock();
 }
 
+// Another blocking call is expected only if there were many meanwhile.
+void SharedLoop::rest(Rest how, Instant until) {
+  lookout_->loop_entry.want(how == Rest::kWatching ? uint32_t{EPOLLIN} : 0);
+  rest_ = how;
+  rest_ends_ = until;
+  turns_before_rest_ = turns_;
+  mutex.unlock();
+  lookout_->poller.wait_until(until, loop.now());
+  mutex.lock();
+  lookout_->poller.dispatch();
+  rest_ = Rest::kNone;
+  if (how == Rest::kWatching || loop.now() >= until)
+    caller_expected_ = turns_ >= turns_before_rest_ + kManyTurns;
+}
+
+// False if the loop needs a thread inside it.
+bool SharedLoop::watch() {
+  if (crowded() || !callbacks_.empty() || loop.awaits_replies()) return false;
+  step_aside();
+  const Instant until = loop.doze();
+  if (!callbacks_.empty() || loop.awaits_replies() || until <= loop.now()) return false;
+  rest(Rest::kWatching, until);
+  if (may_turn()) turn(Instant());
+  return true;
+}
+
 void SharedLoop::run_background() {
   const MutexLock lock(mutex);
   while (!stopped_) {
     if (core_.attend_if_woken()) caller_expected_ = false;
     if (may_turn() && background_should_turn()) {
+      if (watch()) continue;
       if (crowded() && !loop.awaits_replies()) await_posted();
       begin_posted();
       turn(Instant::max());
@@ -381,10 +415,8 @@ void SharedLoop::run_background() {
     run_callbacks();
     step_aside();
     if (stopped_ || may_run_callbacks()) continue;
-    const uint64_t turns_before = turns_;
     const Instant lull_ends = loop.now() + (callbacks_expected_ > 0 ? kLullWithCallbacks : kLull);
-    mutex.wait(background_woken_, may_turn() ? std::min(lull_ends, core_.next_tick()) : lull_ends);
-    if (turns_ == turns_before && loop.now() >= lull_ends) caller_expected_ = false;
+    rest(Rest::kLull, may_turn() ? std::min(lull_ends, core_.next_tick()) : lull_ends);
   }
   step_aside();
 }

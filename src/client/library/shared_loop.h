@@ -3,8 +3,9 @@
 // One thread at a time turns the loop. A blocking call that finds nobody there turns it itself, so it costs
 // no hand-over between threads. One that finds another thread there posts its work to that thread, and polls
 // its own flag: it never touches the lock, and the calls of many threads share a request. A background thread
-// turns the loop when nobody else does, and stays out of the way while one thread keeps making blocking
-// calls. When many do, it turns the loop for all of them, so that its memory stays in one cache.
+// turns the loop when nobody else does. While no reply is due it only watches, from outside, so the loop is
+// free for the next call. While one thread makes call after call it does not even that. When many do, it
+// turns the loop for all of them, so that its memory stays in one cache.
 //
 // One thread at a time runs callbacks. A blocking call leaves them to the background thread, if there is one,
 // since they might outlast its timeout.
@@ -17,6 +18,7 @@
 #include "client/worker/worker_core.h"
 #include "core/base/mutex.h"
 #include "core/net/loop.h"
+#include "core/net/poller.h"
 
 namespace tenure::library {
 
@@ -63,11 +65,10 @@ class SharedLoop {
   // Runs `begin`, and then turns the loop for the asynchronous calls that it made, until `done` or `until`.
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until)
       ABSL_LOCKS_EXCLUDED(mutex);
-  // Has the core attend to its stock soon. It takes no lock, so the background thread may just miss it, and
-  // then attends at the end of its lull.
+  // Has the core attend to its stock soon. It takes no lock.
   void wake() {
     loop.wake();
-    background_woken_.notify_one();
+    if (lookout_) lookout_->poller.wake();
   }
 
   // The call may be destroyed as soon as this has marked it done.
@@ -88,7 +89,7 @@ class SharedLoop {
   // The same for work that has no callback, and yet should not wait for the end of a lull.
   void dispatch_now() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     dispatch();
-    background_woken_.notify_one();
+    wake_background();
   }
 
   // Once it has stopped, this runs them instead. `owner` is kept alive until then.
@@ -103,6 +104,14 @@ class SharedLoop {
 
  private:
   static constexpr size_t kMostPosted = 64;
+
+  enum class Rest : uint8_t { kNone, kLull, kWatching };
+  // Where the background thread rests.
+  struct Lookout {
+    explicit Lookout(const net::Loop& loop) : loop_entry(poller, loop.descriptor(), 0, [](uint32_t) {}) {}
+    net::Poller poller;
+    net::Poller::Entry loop_entry;
+  };
 
   bool post(BlockingCall& call);
   bool lead(Call& call, Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
@@ -124,6 +133,11 @@ class SharedLoop {
   bool crowded() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void await_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void make_way() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void wake_background() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    if (std::exchange(rest_, Rest::kNone) != Rest::kNone) lookout_->poller.wake();
+  }
+  void rest(Rest how, Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool watch() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void run_background() ABSL_LOCKS_EXCLUDED(mutex);
 
   worker::WorkerCore& core_;
@@ -140,7 +154,10 @@ class SharedLoop {
   unsigned polling_for_ ABSL_GUARDED_BY(mutex) = 0;  // threads in poll_for
 
   std::thread background_ ABSL_GUARDED_BY(mutex);
-  std::condition_variable background_woken_;
+  std::optional<Lookout> lookout_;  // made before other threads can call
+  Rest rest_ ABSL_GUARDED_BY(mutex) = Rest::kNone;
+  Instant rest_ends_ ABSL_GUARDED_BY(mutex);
+  uint64_t turns_before_rest_ ABSL_GUARDED_BY(mutex) = 0;
   uint64_t turns_ ABSL_GUARDED_BY(mutex) = 0;
   bool caller_expected_ ABSL_GUARDED_BY(mutex) = false;  // the latest call blocked, so another soon may
   Instant crowded_until_ ABSL_GUARDED_BY(mutex);

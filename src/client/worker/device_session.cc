@@ -1,13 +1,9 @@
 #include "client/worker/device_session.h"
 
-#include <algorithm>
-
 namespace tenure::worker {
 
 DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
-    : TableSession(runtime, ticket),
-      bulk_(runtime, ticket.endpoint, credential(), claims()),
-      mine_(ticket.blocks / 8 + sizeof(uint64_t)) {
+    : TableSession(runtime, ticket), bulk_(*this), mine_(ticket.blocks / 8 + sizeof(uint64_t)) {
   claims().on_break([this] { bear_witness(); });
   bulk_.links().on_break([this] { bear_witness(); });
 }

@@ -6,7 +6,6 @@ namespace {
 // A link that loses a fifth of its packets passes the probes of this time once in 35 tries.
 constexpr Duration kStallMemory = 2s;
 constexpr Duration kProbeInterval = 250ms;
-// A stall is this many times an overdue wait. A device that is merely busy must keep its part of the load.
 constexpr int kStallMargin = 3;
 
 }  // namespace
@@ -20,6 +19,7 @@ void Lateness::judge_among(Peers& peers) {
 void Lateness::begin() {
   if (session_.lost() || late_.exchange(true)) return;
   since_ = session_.runtime().now();
+  is_judged_ = false;
   probe();
   peers_->lateness_changed();
 }
@@ -38,14 +38,20 @@ void Lateness::probe() {
     if (session_.should_retry(reply.status, reply.cause)) return probe();
     if (session_.lost() || reply.status != Status::kOk || needed_ || !peers_->has_prompt_device())
       return end();
-    judge(session_.runtime().now() - sent, links != session_.claims().links_opened());
+    judge(session_.runtime().now() - sent, reply.queued, links != session_.claims().links_opened());
   };
   channel.send(Op::kLoad, bytes_of(anything), {}, hear);
 }
 
-void Lateness::judge(Duration trip, bool dialled) {
+void Lateness::judge(Duration trip, Duration queued, bool dialled) {
   const Instant now = session_.runtime().now();
-  const bool stalled = trip > kStallMargin * session_.claims().waits().most_wait();
+  const OverdueDetector& waits = session_.claims().waits();
+  // A probe meets only the end of a stall: half of it, as a rule. The first follows a wait that was seen
+  // whole.
+  const bool is_first = !std::exchange(is_judged_, true);
+  Duration unexplained = is_first ? waits.longest().value_or(0s) - waits.queue_time() : 2 * (trip - queued);
+  if (!session_.claims().tells_news()) unexplained = 0s;
+  const bool stalled = std::max(trip / kStallMargin, unexplained) > waits.most_wait();
   if (stalled && !dialled && now < std::exchange(stalled_at_, now) + kStallMemory)
     doubted_until_ = now + kStallMemory;
   if (now >= doubted_until_) return stalled ? probe() : end();

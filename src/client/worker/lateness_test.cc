@@ -27,6 +27,13 @@ class LateDevices : public testing::Test {
     pool.pass(300ms);
   }
 
+  // Those devices run for 10 ms in each 100.
+  void starve(DeviceSet devices, Duration time) {
+    for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(100ms)) {
+      for (const size_t device : members(devices)) pool.paused_until[device] = pool.now() + 90ms;
+    }
+  }
+
   control::TestPool pool;
   unsigned changes = 0;
   Router router{pool, [this] { ++changes; }};
@@ -89,6 +96,50 @@ TEST_F(LateDevices, OneStallIsForgivenAtOnceButASecondIsNot) {
   EXPECT_EQ(router.prompt(), 0b10);
   pool.pass(2300ms);
   EXPECT_EQ(router.prompt(), 0b11);
+}
+
+TEST_F(LateDevices, OneThatKeepsPausingStaysLateThoughEachPauseIsShort) {
+  begin(2);
+  starve(0b01, 500ms);
+  changes = 0;
+  starve(0b01, 5s);
+  EXPECT_EQ(router.prompt(), 0b10);
+  EXPECT_EQ(changes, 0);
+  pool.pass(2300ms);
+  EXPECT_EQ(router.prompt(), 0b11);
+}
+
+TEST_F(LateDevices, OneWhoseQueueExplainsItsWaitsIsUsedAgainAfterEachAnswer) {
+  begin(2);
+  pool.lag[0] = 70ms;
+  for (const bool crowded : {true, false}) {
+    pool.crowded[0] = crowded;
+    pool.pass(2s);
+    changes = 0;
+    pool.pass(2s);
+    EXPECT_EQ(changes > 10, crowded);
+  }
+  EXPECT_EQ(router.prompt(), 0b10);
+}
+
+TEST_F(LateDevices, OneLongPauseIsForgivenAtOnce) {
+  begin(2);
+  pool.paused_until[0] = pool.now() + 300ms;
+  pool.pass(15ms);
+  EXPECT_EQ(router.prompt(), 0b10);
+  pool.pass(290ms);
+  EXPECT_EQ(router.prompt(), 0b11);
+}
+
+TEST_F(LateDevices, NoneIsLateWhileAllAreStarvedButOneThatDies) {
+  begin(3);
+  starve(0b111, 500ms);
+  changes = 0;
+  starve(0b111, 5s);
+  EXPECT_EQ(changes, 0);
+  pool.down[1] = true;
+  starve(0b111, 400ms);
+  EXPECT_EQ(router.prompt(), 0b101);
 }
 
 TEST_F(LateDevices, ASlowOneIsUsedWhenNoOtherAnswers) {

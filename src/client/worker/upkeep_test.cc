@@ -72,6 +72,61 @@ TEST_F(SteadyReserve, ASmallCapMakesRefillsMoreFrequent) {
   EXPECT_LT(core.refill().interval(), 40ms);
 }
 
+// A worker with no agent to ring it, which holds a block and listens for release requests.
+class IdleListener : public testing::Test {
+ protected:
+  void begin() {
+    core.update(grant_on_new_devices(pool, 1, kSegmentBlocks));
+    core.claim({.blocks = 1}, 1s, [this](Result<Handle> claim) { held = std::move(claim).value(); });
+    core.extents().on_release_request([this](const ReleaseRequest& request) { asked += request.amount; });
+    pool.pass(1500ms);
+  }
+  uint64_t request_bytes_in(Duration time) {
+    const uint64_t before = pool.bytes_loaded;
+    const uint64_t requests = core.router().traffic().requests;
+    pool.pass(time);
+    const uint64_t others = (core.router().traffic().requests - requests) * sizeof(NarrowFigures);
+    return beyond(pool.bytes_loaded - before, others);
+  }
+  void ask() {
+    Channel channel(pool, pool.sites[0].endpoint, {pool.rigs[0].manager.identity()});
+    offers::Request request{.first = held->entries[0].block, .count = 1, .wish = offers::Wish::kRange};
+    ASSERT_EQ(pool.run(offers::post_request(channel, pool.rigs[0].layout, Head{}, request, 1min)),
+              Status::kOk);
+  }
+
+  control::TestPool pool;
+  WorkerCore core{pool};
+  Handle held;
+  BlockCount asked = 0;
+};
+
+TEST_F(IdleListener, PollsNoRequestsAndHearsOfOneAtOnce) {
+  begin();
+  EXPECT_EQ(request_bytes_in(5s), 0);
+  ask();
+  pool.pass(1ms);
+  EXPECT_EQ(asked, 1);
+}
+
+TEST_F(IdleListener, HearsWithinASecondFromADeviceThatTellsNoNews) {
+  pool.features = kRequiredFeatures;
+  begin();
+  ask();
+  pool.pass(1010ms);
+  EXPECT_EQ(asked, 1);
+}
+
+TEST_F(IdleListener, HearsWithinASecondOfOneThatCameWhileItsLinkWasBroken) {
+  begin();
+  pool.reset_links();
+  pool.pass(10ms);
+  pool.reset_links();
+  ask();
+  pool.pass(1010ms);
+  EXPECT_EQ(asked, 1);
+}
+
 TEST(Upkeep, ARequestIsReadWhereverItLiesThoughThoseBeforeItAreGone) {
   for (size_t count = 1; count <= offers::kRequestsPerHead; ++count) {
     control::TestPool pool;

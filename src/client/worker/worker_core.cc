@@ -71,13 +71,14 @@ Runtime::Callback WorkerCore::when(bool& flag) {
 void WorkerCore::follow_share() {
   when(room_changed_)();
   collect();
-  extents_.ask_for_dues(refill_.size() + claimer_.held_back());
+  extents_.ask_for_dues(refill_.size() + claimer_.held_back() + claimer_.unanswered());
 }
 
 void WorkerCore::react() {
   reaction_.reset();
   collect();
   refill_.tend();
+  if (devices_changed_) growth_.devices_changed();
   if (std::exchange(devices_changed_, false)) claimer_.devices_changed();
   if (std::exchange(room_changed_, false)) claimer_.room_changed();
   if (std::exchange(refill_changed_, false)) tick_within(hold());
@@ -98,7 +99,7 @@ bool WorkerCore::collect() {
     entries.clear();
   }
   tally_.releases += news.drops;
-  if (news.let_go > 0) room_.let_go(news.let_go);
+  BlockCount let_go = news.let_go;
   if (news.evicts) room_.set_gives_back();
 
   std::vector<Stock::Drop>& others = dropped_.others;
@@ -107,8 +108,12 @@ bool WorkerCore::collect() {
     const auto [holding, keeps_handle, evicted] = others[index];
     const Handle handle = keeps_handle ? Handle(holding) : Handle::adopt(holding);
     if (evicted) room_.set_gives_back();
-    if (!evicted && !handle->let_go) room_.let_go(handle->entries.size());
+    if (!evicted && !handle->let_go) let_go += handle->entries.size();
     free_later(handle);
+  }
+  if (let_go > 0) {
+    room_.let_go(let_go);
+    growth_.note_drop();
   }
   if (!others.empty() || news.drops > 0 || news.asked > 0) {
     busy_ = true;
@@ -116,7 +121,11 @@ bool WorkerCore::collect() {
   }
   others.clear();
   tally_.taken(news.takes);
-  if (news.served > 0) room_.demand().asked(news.served, news.largest);
+  if (news.served > 0) {
+    room_.demand().served(news.largest);
+    room_.demand().asked(news.served, news.largest);
+    if (news.evicts) growth_.count(news.served, news.largest);
+  }
   refill_.count(news);
   if (news.low) refill_.tend();
   return news.low;
@@ -130,21 +139,28 @@ void WorkerCore::tick_within(Duration delay) {
   ticker_ = runtime_.at(next_tick_, [this] { tick(); });
 }
 
+// While writes keep the stock up, the timer is left only the slower chores.
+void WorkerCore::ride(size_t device) {
+  if (!refill_.ride(device) || next_tick_ >= chores_due_) return;
+  next_tick_ = std::min(runtime_.now() + 2 * hold(), chores_due_);
+  ticker_ = runtime_.at(next_tick_, [this] { tick(); });
+}
+
 // The worker's one timer for held releases and for its reserve. It stops when there are neither.
 void WorkerCore::tick() {
   next_tick_ = Instant::max();
+  chores_due_ = next_chore(router_, kChorePeriod);
   std::exchange(busy_, false) ? tick_within(hold()) : stock_.stop_watching();
   collect();
   refill_.tend(true);
-  const int64_t most_kept = claimer_.most_kept();
-  if (most_kept > 0 && !gathering_.stands(runtime_.now()))
-    router_.send_releases(beyond(claimer_.held_back(), most_kept));
-  const bool gathers = gathering_.stands(runtime_.now()) || most_kept > 0;
+  const bool gathers = gathering_.stands(runtime_.now());
+  if (!gathers) router_.send_releases(growth_.surplus());
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
-    // With no manager, nothing would give back what a rival gained from each victim.
-    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged(!room_.share().is_managed());
-    if (!outbox.held().empty()) tick_within(hold());
+    const bool keeps = growth_.keeps_spare(device);
+    if (!gathers && !keeps) refill_.active() ? void(outbox.send()) : outbox.send_aged();
+    if (keeps) outbox.expect_renewal();
+    if (!outbox.held().empty()) tick_within(keeps ? std::max(hold(), kLookInterval) : hold());
   }
   ledger_.trim();
   if (refill_.active()) tick_within(Vouching::kInterval);
@@ -326,6 +342,19 @@ Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
     if (part->accesses > 0) inherit_accesses(joined, part);
   }
   return joined;
+}
+
+std::vector<Handle> WorkerCore::split(const Handle& whole) {
+  std::vector<Handle> parts;
+  if (!whole || whole->let_go || whole->tenancy->session.lost()) return parts;
+  extents_.keep(whole);
+  ledger_.remove(*whole);
+  whole->for_each_held([&](const TableEntry& entry) {
+    const Handle& part = parts.emplace_back(ledger_.add(whole->tenancy, {entry}));
+    part->permits = Holding::Permits::kIssued;
+    if (whole->accesses > 0) inherit_accesses(part, whole);
+  });
+  return parts;
 }
 
 // A give or release of the joined claim must wait for the reads and writes that its parts had under way.

@@ -57,7 +57,7 @@ TEST_F(Picking, TellsAFullDeviceFromAFragmentedOne) {
   EXPECT_EQ(failure, Failure::kFull);
   picked(kBlocks / 2 + 1, true);
   EXPECT_EQ(failure, Failure::kFragmented);
-  EXPECT_EQ(rig.header().wanted, kBlocks / 2 + 1);
+  EXPECT_EQ(rig.header().wanted, 0) << "another device may grant it";
 }
 
 }  // namespace

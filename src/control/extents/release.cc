@@ -24,13 +24,12 @@ constexpr Duration kSettlingTime = 5s;
 // Asks each slot for a part in proportion to what it holds.
 void allot(BlockCount wanted, uint32_t order, Head head, const control::PoolStatus& status,
            std::vector<Request>& by_device) {
-  std::vector<std::pair<size_t, control::WorkerStatus>> holders;
+  std::vector<control::WorkerStatus> holders;
   BlockCount held = 0;
   for (size_t device = 0; device < by_device.size(); ++device) {
-    by_device[device].keep.fill(UINT32_MAX);
     for (const control::WorkerStatus& worker : status.devices[device].workers) {
       if (worker.head != head || worker.record.owned == 0) continue;
-      holders.emplace_back(device, worker);
+      holders.push_back(worker);
       held += worker.record.owned;
     }
   }
@@ -39,14 +38,12 @@ void allot(BlockCount wanted, uint32_t order, Head head, const control::PoolStat
   }
   std::array<BlockCount, kMaxSlots> kept{};
   std::bitset<kMaxSlots> asked;
-  for (const auto& [device, worker] : holders) {
+  for (const control::WorkerStatus& worker : holders) {
     const BlockCount part = wanted * worker.record.owned / held;
     wanted -= part;
     held -= worker.record.owned;
     kept[raw(worker.slot)] += worker.record.owned - part;
-    if (part == 0) continue;
-    asked.set(raw(worker.slot));
-    by_device[device].keep[raw(worker.slot)] = worker.record.owned - part;
+    if (part > 0) asked.set(raw(worker.slot));
   }
   // Every device gets a copy, since a worker looks only where it holds blocks, and that may change.
   for (size_t device = 0; device < by_device.size(); ++device) {
@@ -204,7 +201,7 @@ Task<BlockCount> ExtentOperator::amount_left(Head head, DeviceIndex device, Requ
   std::array<BlockCount, kMaxSlots> owned{};
   std::array<BlockCount, kMaxSlots> kept{};
   for (size_t each = 0; each < devices_; ++each) {
-    if (each != raw(device) && (request.order == 0 || port(each).site.removed)) continue;
+    if (each != raw(device) && port(each).site.removed) continue;
     const auto slots = co_await control::read_region(port(each).reader, port(each).layout.slots, kMaxSlots,
                                                      Layout::slot_index(head, Slot{}));
     if (!slots.ok()) unreachable(each);
@@ -212,8 +209,7 @@ Task<BlockCount> ExtentOperator::amount_left(Head head, DeviceIndex device, Requ
       owned[slot] += slots.records[slot].owned;
       if (each != raw(device)) continue;
       const Epoch epoch = slots.records[slot].tenancy.number();
-      kept[slot] = request.order == 0 ? request.keep[slot]
-                                      : request.kept_in_all(Slot{slot}, epoch).value_or(kMaxPoolBlocks);
+      kept[slot] = request.kept_in_all(Slot{slot}, epoch).value_or(kMaxPoolBlocks);
     }
   }
   BlockCount left = 0;

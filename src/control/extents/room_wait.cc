@@ -17,11 +17,6 @@ Address want_at(const control::ManagerPort& port, Head head) {
   return port.layout.header.start + AddWant::offset_of(head);
 }
 
-Task<Reply> answer_to(Future<Reply> request) {
-  Reply reply = co_await request;
-  co_return reply;
-}
-
 }  // namespace
 
 // True if the managers owe room to a claim that is as large.
@@ -62,10 +57,9 @@ Task<bool> RoomWait::await(BlockCount blocks, bool lacked_a_run) {
 Task<> RoomWait::end() {
   for (const auto& [device, until] : told_) {
     control::ManagerPort& port = pool_.port(device);
-    Future<Reply> ending = port.reader.cas(want_at(port, head_), std::bit_cast<uint64_t>(until), 0);
-    Task<std::optional<Reply>> wait =
-        control::within(runtime_, kDevicePatience, answer_to(std::move(ending)));
-    co_await wait;
+    Future<Reply> ending = port.reader.cas(want_at(port, head_), std::bit_cast<uint64_t>(until), 0)
+                               .or_after(kDevicePatience, {});
+    co_await ending;
   }
 }
 

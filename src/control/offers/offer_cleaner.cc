@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "control/pool/read.h"
 #include "control/pool/table_scan.h"
 #include "core/protocol/rest.h"
 
@@ -24,7 +23,6 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
   const Duration round_time = only ? kAgentsRound : kManagersRound;
   until_next_ = round_time;
   if (only) co_await tend(*only, false);  // the last incarnation's records may fill the inbox
-  control::HeadsMirror mirror;
   for (uint64_t round = 1;; ++round) {
     co_await sleep(channel_.runtime(),
                    std::min(std::exchange(until_next_, round_time), shorten_(round_time)));
@@ -33,14 +31,17 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
     if (only) {
       const Reply own = co_await looks_().load(layout_.heads.at(raw(first)), sizeof(HeadRecord));
       records = read_all<HeadRecord>(own.payload);
+    } else if (poll_ != nullptr) {
+      records = poll_->records;
     } else {
-      control::Heads heads = co_await mirror.read(channel_, layout_);
+      control::Heads heads = co_await control::read_heads(channel_, layout_);
       records = std::move(heads.records);
     }
+    if (news_ == nullptr || news_->take(Topic::kOffers)) empty_.reset();
     std::vector<Task<>> tending;
     for (uint64_t index = 0; index < records.size(); ++index) {
       const uint64_t rounds = rest_of(records[index]) > 0s ? kRoundsPerCheckAtRest : kRoundsPerFullCheck;
-      const bool full_check = (round + index) % rounds == 0;
+      const bool full_check = (round + index) % rounds == 0 && !empty_[index];
       if (watched_.erase(first + index) > 0 || full_check || records[index].offered > 0)
         tending.push_back(tend(first + index, full_check));
       if (tending.size() < kHeadsAtOnce && index + 1 < records.size()) continue;
@@ -53,6 +54,7 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
 Task<> OfferCleaner::tend(Head head, bool thoroughly) {
   const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
   if (!inbox) co_return;
+  empty_[raw(head)] = inbox->offers.empty();
   BlockCount listed = 0;
   std::vector<Task<>> ending;
   bool any_stuck = false;
@@ -111,7 +113,7 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
   co_return held == 0U;
 }
 
-// A record names a slot, which on a device of 0.5.0 another worker may have by now. But a slot is swept
+// A record names a slot, which another worker may have by now if 0.5.0 left the record. But a slot is swept
 // before it is used again, so the words show it: an offerer owns the last word until it has offered them all,
 // and an acceptor owns the first from when it has taken any.
 Task<bool> OfferCleaner::may_be_at_work(const Offer& offer) {

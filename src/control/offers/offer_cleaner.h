@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/offers/offer.h"
+#include "control/pool/read.h"
 
 namespace tenure::offers {
 
@@ -19,6 +20,11 @@ class OfferCleaner {
   void look_with(std::function<Channel&()> looks, std::function<Duration(Duration)> shorten) {
     looks_ = std::move(looks);
     shorten_ = std::move(shorten);
+  }
+  // Rounds for all heads then go by a manager's polls, and pass over empty inboxes until `news` has kOffers.
+  void follow(const control::Heads& poll, News& news) {
+    poll_ = &poll;
+    news_ = &news;
   }
 
  private:
@@ -39,6 +45,9 @@ class OfferCleaner {
   const Layout layout_;
   std::function<Channel&()> looks_ = [this]() -> Channel& { return channel_; };
   std::function<Duration(Duration)> shorten_ = std::identity();
+  const control::Heads* poll_ = nullptr;
+  News* news_ = nullptr;
+  std::bitset<kMaxHeads> empty_;             // as last read, with no news since
   std::map<uint64_t, Sighting> unfinished_;  // by Offer::index
   std::set<Head> watched_;                   // in the next round too, though nothing may be on offer to them
   std::set<Head> may_have_orphans_;

@@ -159,8 +159,12 @@ class Round {
       wanted_.emplace(head, std::move(*limits));
     }
     if (!wanted_.empty()) co_await on_each(&Round::lower_and_count);
-    for (auto& [head, limits] : wanted_) {
-      limits = plan(replicas_.sites(), policy_, copies_, head, wants_, limits).value();
+    // The count may show that a device no longer serves.
+    for (auto each = wanted_.begin(); each != wanted_.end();) {
+      const std::optional<Limits> limits =
+          plan(replicas_.sites(), policy_, copies_, each->first, wants_, each->second);
+      if (limits) each->second = *limits;
+      each = limits ? std::next(each) : wanted_.erase(each);
     }
     if (!wanted_.empty()) co_await on_each(&Round::write);
     co_return wanted_.size() == heads.size();

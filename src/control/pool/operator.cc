@@ -62,13 +62,15 @@ class FenceOrder {
   }
 
   std::optional<Fence> missing(size_t device, const Replica& copy) const {
+    if (!copy.ok()) return std::nullopt;
+    const Tenancy<Incarnation> tenancy = copy.heads.of(head_).tenancy;
+    // The old key may have attached since the start, and the device spares a newer one.
+    if (cause_ == FenceCause::kKeyRevoked && tenancy.in_use())
+      return Fence{tenancy.number(), Fence::kIfRevoked, head_, cause_};
     const Incarnation target = targets_[device].incarnation;
-    if (!copy.ok() || copy.heads.of(head_).tenancy.fenced_through() >= target) return std::nullopt;
-    const uint32_t tied_to = copy.records[raw(head_)].fence.value();
-    const bool revokes = cause_ == FenceCause::kKeyRevoked;
-    if (tied_to == static_cast<uint32_t>(raw(target)) || (revokes && tied_to == kTiedToNone))
-      return std::nullopt;
-    return Fence{target, revokes ? Fence::kIfRevoked : 0, head_, cause_};
+    const bool is_tied = copy.records[raw(head_)].fence.value() == static_cast<uint32_t>(raw(target));
+    if (is_tied || tenancy.fenced_through() >= target) return std::nullopt;
+    return Fence{target, 0, head_, cause_};
   }
 
  private:
@@ -120,6 +122,56 @@ Task<ChangeOutcome> Operator::unban(Head head, Duration timeout) {
   return change(assignment(head, &HeadPolicy::banned, 0), timeout);
 }
 
+Task<ChangeOutcome> Operator::set_member(Head head, uint32_t holder, bool is_member, Duration timeout) {
+  check(head);
+  // The word is no Setting, so the change works on a copy in that form.
+  const auto copy = std::make_shared<Setting>();
+  const auto setting = [=](Policy& policy) -> Setting& {
+    const MemberSetting held = policy.membership(head);
+    return *copy = held.holder() == holder ? held.setting() : Setting();
+  };
+  const auto end = [=](Policy& policy, const Copies& /*copies*/) {
+    const Setting wanted(setting(policy).counter(), 0, 1);
+    policy.members[head] = std::max(policy.members[head], MemberSetting::of(holder, wanted));
+  };
+  Change what{.setting = setting};
+  what.numbered = [=](Setting /*held*/, const Copies& /*copies*/, uint32_t counter) {
+    return Setting(counter, 0, is_member ? 0 : 1);
+  };
+  if (!is_member) what.at_once = end;
+  what.afterwards = [=](Policy& policy, const Copies& /*copies*/) {
+    policy.members[head] = std::max(policy.members[head], MemberSetting::of(holder, *copy));
+  };
+  what.veto = [=](Policy policy) {
+    if (std::max(policy.members[head].holder(), holder_of(policy.heads[head].key_floor.value())) <= holder)
+      return;
+    throw std::runtime_error(
+        fmt::format("the host that cluster.toml has on head {} has left the pool. Bring this folder up to "
+                    "date, or finish "
+                    "its removal",
+                    raw(head)));
+  };
+  return change(std::move(what), timeout);
+}
+
+Task<ChangeOutcome> Operator::set_rules(uint64_t id, const RuledNamespace& wanted, Duration timeout) {
+  std::vector fields{&NamespaceRules::limit, &NamespaceRules::floor, &NamespaceRules::max_age};
+  std::erase_if(fields, [&](auto field) { return (wanted.rules.*field).counter() == 0; });
+  // All get one counter. The change follows the first, in a copy, so that a failure takes no place.
+  const auto made = std::make_shared<RuledNamespace>(wanted.name);
+  const auto copy = std::make_shared<Setting>();
+  Change what{.setting = [=, first = fields.at(0)](Policy& policy) -> Setting& {
+    return *copy = policy.namespaces.contains(id) ? policy.namespaces[id].rules.*first : Setting();
+  }};
+  what.numbered = [=](Setting /*held*/, const Copies& /*copies*/, uint32_t counter) {
+    for (const auto field : fields)
+      made->rules.*field = {counter, raw(kOperator), (wanted.rules.*field).value()};
+    return made->rules.*fields[0];
+  };
+  what.afterwards = [=](Policy& policy, const Copies& /*copies*/) { policy.merge(id, *made); };
+  return change(std::move(what), timeout);
+}
+
 Task<ChangeOutcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
   return change_quota(head, assignment(head, &HeadPolicy::quota, quota_value(blocks)), timeout);
 }
@@ -159,6 +211,17 @@ Task<ChangeOutcome> Operator::remove(DeviceIndex device, DeviceTime now) {
     moment = std::max(moment, {duty.counter(), duty.author(), second});
   };
   return change(std::move(what), kTimeout);
+}
+
+Task<ChangeOutcome> Operator::name_servers(std::bitset<kMaxDevices> devices, Duration timeout) {
+  const auto name = [devices](Policy& policy, const Copies& copies) {
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Roll& roll = copies[device].roll;
+      if (devices[device] && roll.readiness == Readiness::kUnnamed && !policy.may_serve(device, roll.server))
+        policy.servers[device] = renamed(policy.servers[device], roll.server);
+    }
+  };
+  return change({.at_once = name, .needs_policy = false}, timeout);
 }
 
 Task<ChangeOutcome> Operator::drain_for_removal(Head head) {
@@ -271,7 +334,9 @@ Change Operator::assign_duty(DeviceIndex device, Duty duty, uint8_t author) {
     return own_drain({counter, author, raw(duty)});
   };
   if (duty != Duty::kServing) {
-    what.at_once = [=, this](Policy& policy, const Copies& /*copies*/) {
+    what.at_once = [=, this](Policy& policy, const Copies& copies) {
+      // An added device that has yet to answer is the pool's from now on, so that caches wait for its room.
+      policy.pool.split = std::max(policy.pool.split, Setting(0, 0, copies.size()));
       Setting& held = policy.devices.at(raw(device)).duty;
       held = own_drain(
           {held.counter(), std::max(held.author(), author), std::max<uint32_t>(held.value(), raw(duty))});

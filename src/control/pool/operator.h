@@ -11,7 +11,6 @@
 
 #include "control/pool/pursuit.h"
 #include "control/pool/table_scan.h"
-#include "core/protocol/drain_report.h"
 
 namespace tenure::control {
 
@@ -21,16 +20,14 @@ struct WorkerStatus {
   SlotRecord record{};
   std::string name;
   std::string version;
-  std::optional<DrainReport> drains;  // if it is a cache's keeper
 };
 
 struct DeviceStatus {
   Heads heads;                        // heads.status says whether it was reached
   std::vector<WorkerStatus> workers;  // the slots of live heads that are in use or hold blocks
   Backing backing{};
-  Policy policy;                               // this device's own copy
-  std::vector<PolicyRecord> records{};         // by Head, with the device's allotment of each quota
-  std::vector<WorkerStatus> former_workers{};  // of heads that are not live. They may come back
+  Policy policy;                        // this device's own copy
+  std::vector<PolicyRecord> records{};  // by Head, with the device's allotment of each quota
 };
 
 struct PoolStatus {
@@ -66,7 +63,7 @@ class Operator {
   // Reads try once, so a device that refuses connections costs no wait.
   // Only a server that may answer for the pool (witness.h) is believed. One that has just started gets time.
   Task<PoolStatus> status(Duration timeout = kTimeout);
-  // What each server says of itself, believed or not: for those who start, move or remove servers.
+  // What each server says of itself, believed or not: for those who start or remove servers.
   Task<PoolStatus> servers(Duration timeout = kTimeout, Duration time_to_catch_up = 0s);
   Task<Heads> heads(DeviceIndex device, Duration timeout = kTimeout);
   Task<Loaded<Word>> table(DeviceIndex device, Duration timeout = 30s);  // by Block; not one snapshot
@@ -77,6 +74,10 @@ class Operator {
   Task<ChangeOutcome> fence(Head head, FenceCause cause = FenceCause::kOperator, Duration timeout = kTimeout);
   Task<ChangeOutcome> ban(Head head, Duration timeout = kTimeout);
   Task<ChangeOutcome> unban(Head head, Duration timeout = kTimeout);
+  // Of the pool-wide cache. Throws std::runtime_error if the pool knows of a later holder of the head.
+  Task<ChangeOutcome> set_member(Head head, uint32_t holder, bool is_member, Duration timeout = kTimeout);
+  // Of a shared namespace. It changes those rules whose counter in `wanted` is not 0.
+  Task<ChangeOutcome> set_rules(uint64_t id, const RuledNamespace& wanted, Duration timeout = kTimeout);
   Task<ChangeOutcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
   // For every head that has none of its own.
   Task<ChangeOutcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);
@@ -91,10 +92,9 @@ class Operator {
   Task<ChangeOutcome> set_duty(DeviceIndex device, Duty duty, Duration timeout = kTimeout);
   // Sets Duty::kRemoved, and records when.
   Task<ChangeOutcome> remove(DeviceIndex device, DeviceTime now);
-  // Names the server at the device's address as its own. The one `from` stops serving first, and its hosts
-  // are fenced. Without it, the caller vouches that the old one is off. Throws std::runtime_error unless both
-  // answer.
-  Task<ChangeOutcome> move(DeviceIndex device, std::optional<std::string> from, Duration timeout = kTimeout);
+  // Puts those devices' servers into use, where they are unnamed. Only for a caller that knows that they can
+  // have no other, or their block numbers would have two holders.
+  Task<ChangeOutcome> name_servers(std::bitset<kMaxDevices> devices, Duration timeout = kTimeout);
   // No other Operator changes such a drain, or the quota or duty that it is part of: the call throws
   // std::runtime_error. So does one that would bring back a removed device.
   Task<ChangeOutcome> drain_for_removal(Head head);

@@ -11,7 +11,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFileVersion = 2;  // version 1 had no managers and no servers
+constexpr int kFileVersion = 3;  // version 1 had no managers and no servers, and 2 no commanded members
 
 template <typename Settings, size_t kCount = 4>
 using Fields = std::array<std::pair<const char*, Setting Settings::*>, kCount>;
@@ -30,6 +30,10 @@ constexpr Fields<DevicePolicy, 2> kDeviceFields{
 constexpr Fields<Policy, 2> kDefaultFields{
     {{"default_quota", &Policy::default_quota}, {"draining", &Policy::draining}}};
 constexpr Fields<Policy, 1> kMemberFields{{{"managers", &Policy::managers}}};
+
+constexpr Fields<NamespaceRules, 3> kRuleFields{{{"limit", &NamespaceRules::limit},
+                                                 {"floor", &NamespaceRules::floor},
+                                                 {"max_age", &NamespaceRules::max_age}}};
 
 struct Server {
   Setting name;
@@ -57,6 +61,17 @@ void combine(Settings& ours, const Settings& theirs, const Fields<Settings, kCou
   for (const auto& [name, field] : fields) ours.*field = rule(ours.*field, theirs.*field);
 }
 
+// Only commands have counters, and only those for one holder compete.
+MemberSetting combined(MemberSetting ours, MemberSetting theirs, const Rule& rule) {
+  if (ours.holder() != theirs.holder() || !ours.is_commanded()) return std::max(ours, theirs);
+  return MemberSetting::of(ours.holder(), rule(ours.setting(), theirs.setting()));
+}
+
+void combine(RuledNamespace& ours, const RuledNamespace& theirs, const Rule& rule) {
+  ours.name = std::max(ours.name, theirs.name);
+  combine(ours.rules, theirs.rules, kRuleFields, rule);
+}
+
 void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
   combine(ours, theirs, kDefaultFields, rule);
   combine(ours, theirs, kMemberFields, rule);
@@ -70,7 +85,9 @@ void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
     if (settings != HeadPolicy()) combine(ours.heads[head], settings, kHeadFields, rule);
   }
   ours.pool_name = std::max(ours.pool_name, theirs.pool_name);
-  ours.merge_members(theirs.members);
+  for (const auto& [head, member] : theirs.members)
+    ours.members[head] = combined(ours.members[head], member, rule);
+  for (const auto& [id, space] : theirs.namespaces) combine(ours.namespaces[id], space, rule);
 }
 
 template <typename Settings, size_t kCount>
@@ -85,6 +102,9 @@ uint32_t highest_decided(const Policy& policy) {
                                highest_of(policy, kDefaultFields)});
   for (const auto& [head, settings] : policy.heads)
     highest = std::max(highest, highest_of(settings, kHeadFields));
+  for (const auto& [head, member] : policy.members) highest = std::max(highest, member.setting().counter());
+  for (const auto& [id, space] : policy.namespaces)
+    highest = std::max(highest, highest_of(space.rules, kRuleFields));
   for (const DevicePolicy& device : policy.devices)
     highest = std::max(highest, highest_of(device, kDeviceFields));
   return highest;
@@ -144,6 +164,16 @@ void refuse_what_no_command_sets(const Policy& policy) {
     require_quota(settings.quota);
     require(settings.fence == Setting() || cause_of(settings.fence),
             "a \"fence\" has no cause as its author");
+  }
+  for (const auto& [head, member] : policy.members) {
+    require(member.rank() <= MemberSetting::of(0, {kLastCounter, 0, 0}).rank(),
+            "a \"rank\" is above every command's");
+  }
+  for (const auto& [id, space] : policy.namespaces) {
+    require(id != 0 && space.name.size() <= sizeof(RulesRecord::name),
+            "a namespace has no id, or too long a name");
+    require(space.rules.greatest_age() <= NamespaceRules::kLongestAge,
+            "a \"max_age\" is longer than 365 days");
   }
   for (const DevicePolicy& device : policy.devices) {
     require(device.duty.value() <= raw(Duty::kRemoved), "a \"duty\" is not 0, 1 or 2");
@@ -218,8 +248,16 @@ void Policy::merge(const Policy& other) {
   combine(*this, other, larger);
 }
 
-void Policy::merge_members(const MemberEdits& edits) {
-  for (const auto& [head, edit] : edits) members[head] = std::max(members[head], edit);
+void Policy::merge(uint64_t id, const RuledNamespace& other) { combine(namespaces[id], other, larger); }
+
+uint64_t Policy::rules_version() const {
+  uint64_t sum = 0;
+  for (const auto& [id, space] : namespaces) {
+    // Rival commands can have one counter, and then the larger value wins.
+    const auto& [limit, floor, max_age] = space.rules;
+    sum += (space.rules.version() << 32) + limit.value() + floor.value() + max_age.value();
+  }
+  return sum;
 }
 
 uint32_t Policy::highest_counter() const {
@@ -269,25 +307,15 @@ std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> site
   return parts;
 }
 
-Json format_member_edits(const MemberEdits& edits) {
-  Json list = Json::array();
-  for (const auto& [head, edit] : edits) {
-    list.push_back({{"head", raw(head)},
-                    {"holder", edit.holder()},
-                    {"edited", edit.millis()},
-                    {"share_cache", edit.is_member()}});
-  }
-  return list;
-}
-
-MemberEdits parse_member_edits(const Json& list) {
-  MemberEdits edits;
+MemberSettings parse_members(const Json& list) {
+  MemberSettings members;
   for (const Json& entry : list) {
-    edits[static_cast<Head>(number_in(entry, "head", kMaxHeads - 1))] =
-        MemberEdit(number_in(entry, "holder", holder_of(UINT32_MAX)),
-                   number_in(entry, "edited", MemberEdit::kLastMillis), entry.at("share_cache"));
+    const char* rank = entry.contains("edited") ? "edited" : "rank";  // its name before version 3
+    members[static_cast<Head>(number_in(entry, "head", kMaxHeads - 1))] =
+        MemberSetting(number_in(entry, "holder", holder_of(UINT32_MAX)),
+                      number_in(entry, rank, MemberSetting::kLastRank), entry.at("share_cache"));
   }
-  return edits;
+  return members;
 }
 
 std::string format_policy(const Policy& policy) {
@@ -306,8 +334,16 @@ std::string format_policy(const Policy& policy) {
   }
   if (policy.founded != 0) file["founded"] = policy.founded;
   if (policy.pool_name != 0) file["pool_name"] = policy.pool_name;
-  if (!policy.members.empty()) file["members"] = format_member_edits(policy.members);
-  return file.dump(2) + "\n";
+  for (const auto& [head, member] : policy.members) {
+    if (member.rank() == 0) continue;
+    file["members"].push_back({{"head", raw(head)},
+                               {"holder", member.holder()},
+                               {"rank", member.rank()},
+                               {"share_cache", member.is_member()}});
+  }
+  for (const auto& [id, space] : policy.namespaces)
+    put(file["namespaces"].emplace_back(Json{{"id", id}, {"name", space.name}}), space.rules, kRuleFields);
+  return file.dump(2, ' ', false, Json::error_handler_t::ignore) + "\n";  // a name may be any bytes
 }
 
 Policy parse_policy(std::string_view text) {
@@ -339,7 +375,12 @@ Policy parse_policy(std::string_view text) {
     }
     if (file.contains("founded")) policy.founded = number_in(file, "founded", UINT64_MAX);
     if (file.contains("pool_name")) policy.pool_name = number_in(file, "pool_name", UINT32_MAX);
-    policy.members = parse_member_edits(file.value("members", Json::array()));
+    policy.members = parse_members(file.value("members", Json::array()));
+    for (const Json& entry : file.value("namespaces", Json::array())) {
+      refuse_other_keys(entry,
+                        [](auto key) { return key == "id" || key == "name" || has(kRuleFields, key); });
+      policy.merge(number_in(entry, "id", UINT64_MAX), {entry.at("name"), take(entry, kRuleFields)});
+    }
     refuse_what_no_command_sets(policy);
     return policy;
   } catch (const Json::exception& error) {

@@ -66,6 +66,13 @@ enum class Duty : uint8_t { kServing, kDraining, kRemoved };
 
 using DevicePolicies = std::array<DevicePolicy, kMaxDevices>;
 
+struct RuledNamespace {
+  std::string name;  // as much as a RulesRecord takes
+  NamespaceRules rules;
+
+  bool operator==(const RuledNamespace&) const = default;
+};
+
 struct Policy {
   PoolPolicy pool;
   std::map<Head, HeadPolicy> heads;
@@ -80,9 +87,13 @@ struct Policy {
   std::array<Setting, kMaxDevices> servers{};
   // On a manager's disk; 0 until it is stamped. A device's copy needs none, since its key says whose it is.
   uint32_t pool_name = 0;
-  MemberEdits members;  // of the pool-wide cache. They have no counter, and so belong to no founding
+  MemberSettings members;                         // of the pool-wide cache
+  std::map<uint64_t, RuledNamespace> namespaces;  // shared ones, by id
 
   bool bans(Head head) const { return heads.contains(head) && heads.at(head).banned.value() != 0; }
+  MemberSetting membership(Head head) const {
+    return members.contains(head) ? members.at(head) : MemberSetting();
+  }
   bool drains(size_t device) const;
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   bool may_serve(size_t device, ServerName server) const {
@@ -101,8 +112,9 @@ struct Policy {
   // Takes the larger of each setting, so the order of merges does not matter. A policy of an earlier
   // founding gives only the settings that the later one has never made, and orders no fence.
   void merge(const Policy& other);
-  void merge_members(const MemberEdits& edits);
+  void merge(uint64_t id, const RuledNamespace& other);
   uint32_t highest_counter() const;
+  uint64_t rules_version() const;  // see RulesFront
   // Whether nothing was ever decided under it. Its first managers and servers name themselves, and raise
   // the floor.
   bool is_blank() const;
@@ -127,7 +139,8 @@ struct ManagersBoard {
   DeviceTime born_at;  // when `born` was set
   uint64_t born;       // an order to fence with a counter up to this is older than the memory's hosts
   uint64_t watched;    // a manager::Silence::Vigil
-  std::array<uint64_t, 32> unused_last;
+  std::array<uint64_t, 30> unused_last;
+  RulesFront rules;
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));
@@ -139,6 +152,7 @@ struct ManagersBoard {
 
 static_assert(offsetof(ControlHeader, managers) + sizeof(ManagersBoard) == DeviceFile::kOffset);
 
+static_assert(offsetof(ControlHeader, managers) + offsetof(ManagersBoard, rules) == RulesFront::kOffset);
 static_assert(offsetof(PoolPolicy, split) == ControlHeader::kSplit * sizeof(uint64_t));
 static_assert(offsetof(ManagersBoard, founded) == ControlHeader::kFounded * sizeof(uint64_t));
 
@@ -154,7 +168,6 @@ std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> site
 // The file on a manager's disk. Parsing throws std::runtime_error.
 std::string format_policy(const Policy& policy);
 Policy parse_policy(std::string_view text);
-nlohmann::ordered_json format_member_edits(const MemberEdits& edits);
-MemberEdits parse_member_edits(const nlohmann::ordered_json& list);
+MemberSettings parse_members(const nlohmann::ordered_json& list);
 
 }  // namespace tenure::control

@@ -19,6 +19,14 @@ Policy any_policy() {
   for (int left = *rc::gen::inRange(0, 4); left > 0; --left) {
     policy.heads[*rc::gen::element(Head{0}, Head{1}, Head{1023})] = {setting(), setting(), setting(),
                                                                      setting()};
+    const uint32_t holder = *rc::gen::inRange(0, 2);
+    const bool is_member = *rc::gen::arbitrary<bool>();
+    policy.members[*rc::gen::element(Head{0}, Head{1023})] = *rc::gen::element(
+        MemberSetting::seed(holder, is_member), MemberSetting(holder, 1'700'000'000'000, is_member),
+        MemberSetting::of(holder, Setting(setting().counter(), 0, is_member ? 0 : 1)));
+    policy.merge(
+        *rc::gen::element<uint64_t>(1, UINT64_MAX),
+        {*rc::gen::element<std::string>("", "né"), {setting(), setting(), {setting().counter(), 8, 50}}});
   }
   return policy;
 }
@@ -33,6 +41,13 @@ RC_GTEST_PROP(Policy, MergesInAnyOrderAnyNumberOfTimes, ()) {
   const Policy b = any_policy();
   const Policy c = any_policy();
   RC_ASSERT(merged(merged(a, b), c) == merged(merged(c, a), merged(b, a)));
+}
+
+RC_GTEST_PROP(Policy, HasAHigherVersionOfRulesWheneverAMergeChangesOne, ()) {
+  const auto any_rule = [] { return Setting(*rc::gen::inRange(1, 3), 8, *rc::gen::arbitrary<uint32_t>()); };
+  const Policy before{.namespaces = {{1, {"n", {.limit = any_rule(), .max_age = any_rule()}}}}};
+  const Policy after = merged(before, {.namespaces = {{1, {"n", {.max_age = any_rule()}}}}});
+  RC_ASSERT((after.rules_version() > before.rules_version()) == (after != before));
 }
 
 // With values that commands can give.
@@ -109,13 +124,37 @@ TEST(Policy, ReadsAndWritesTheSample) {
   EXPECT_EQ(policy.heads.at(Head{3}).banned, Setting(3, 8, 1));
   EXPECT_EQ(policy.heads.at(Head{3}).limit(), 512);
   EXPECT_EQ(FenceCause{policy.heads.at(Head{7}).fence.author()}, FenceCause::kKeyRevoked);
+  EXPECT_EQ(policy.membership(Head{7}), MemberSetting::of(1, Setting(2, 0, 0)));
   EXPECT_EQ(format_policy(policy), sample);
   EXPECT_EQ(parse_policy("\xEF\xBB\xBF" + sample + "\r\n"), policy);
+}
+
+TEST(Policy, OpensTheFileOfVersion2WithItsEditsOfMembers) {
+  Policy expected = parse_policy(read_file(TENURE_FORMATS "/policy.json"));
+  expected.members = {{Head{3}, expected.membership(Head{3})}};
+  EXPECT_TRUE(expected.membership(Head{3}).ends(0));
+  EXPECT_EQ(parse_policy(read_file(TENURE_FORMATS "/policy-2.json")), expected);
+}
+
+TEST(Policy, ALaterFoundingsCommandOnAMemberOutranksAnEarlierOnes) {
+  for (const uint32_t end : {0, 1}) {
+    const Policy earlier{.founded = 1,
+                         .members = {{Head{0}, MemberSetting::of(0, Setting(900, 0, 1 - end))}}};
+    const Policy later{.founded = 2, .members = {{Head{0}, MemberSetting::of(0, Setting(5, 0, end))}}};
+    EXPECT_EQ(merged(earlier, later).membership(Head{0}), later.membership(Head{0}));
+    // A device's word can only be raised.
+    EXPECT_EQ(merged(later, earlier).membership(Head{0}), MemberSetting::of(0, Setting(901, 0, end)));
+    const Policy seeded{.founded = 2, .members = {{Head{0}, MemberSetting::seed(0, end == 0)}}};
+    EXPECT_EQ(merged(seeded, earlier).members, earlier.members);
+    EXPECT_TRUE(seeded.is_blank());
+    EXPECT_EQ(earlier.highest_counter(), 900);
+  }
 }
 
 TEST(Policy, OpensTheFileOfVersion1WithEverySetting) {
   Policy expected = parse_policy(read_file(TENURE_FORMATS "/policy.json"));
   expected.managers = {};
+  expected.members = {};
   expected.servers = {};
   EXPECT_EQ(parse_policy(read_file(TENURE_FORMATS "/policy-1.json")), expected);
 }
@@ -141,7 +180,9 @@ TEST(Policy, RefusesWhatItWouldMisread) {
   for (
       const char* text : {
           "",
-          R"({"version": 3, "pool": {}, "heads": []})",
+          R"({"version": 4, "pool": {}, "heads": []})",
+          R"({"version": 3, "pool": {}, "heads": [],
+              "members": [{"head": 0, "holder": 0, "rank": 140737488355327, "share_cache": true}]})",
           R"({"version": 1, "pool": {}})",
           R"({"version": 1, "pool": {}, "heads": [{"head": 1024}]})",
           R"({"version": 1, "pool": {"split": {"counter": 16777216, "author": 0, "value": 0}}, "heads": []})",

@@ -145,7 +145,6 @@ class Pursuit {
 
   Status obstacle_on(size_t device) const {
     const Replica& copy = copies_[device];
-    if (change_.moving) return raw(*change_.moving) == device ? copy.heads.status : Status::kOk;
     if (!copy.ok()) return copy.heads.status;
     if (!policy_.may_serve(device, copy.roll.server)) {
       return copy.roll.readiness == Readiness::kWaiting ? Status::kNotReady : Status::kUnnamed;
@@ -237,8 +236,6 @@ std::string ChangeOutcome::shortfall() const {
     text += fmt::format(", and the change waits for {}; start every manager that `tenure health` names. ",
                         managers_needed);
   }
-  if (is_half_a_move)
-    return text + "The move is unfinished, and the device may have no server in use; run the command again.";
   if (!recorded) return text + "No device is known to have the change; run the command again.";
   if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
   if (unallotted && unreached.empty())

@@ -12,12 +12,11 @@ struct Unreached {
 
 struct ChangeOutcome {
   std::vector<Unreached> unreached;
-  bool recorded = false;        // some device has it, so managers finish it when the others return
-  bool saved = false;           // most managers' disks have it too, or it needs none
-  bool unallotted = false;      // a quota that the devices' allotments may not follow yet
-  bool unhindered = false;      // every device, and enough managers, have answered so far
-  bool is_half_a_move = false;  // the old server may have stopped, and the new one is not named
-  bool replaced = false;        // another change of that setting has outranked it, so it has ended
+  bool recorded = false;    // some device has it, so managers finish it when the others return
+  bool saved = false;       // most managers' disks have it too, or it needs none
+  bool unallotted = false;  // a quota that the devices' allotments may not follow yet
+  bool unhindered = false;  // every device, and enough managers, have answered so far
+  bool replaced = false;    // another change of that setting has outranked it, so it has ended
   // While it waits for managers: how many must answer, and how many have.
   unsigned managers_needed = 0;
   unsigned managers_heard = 0;
@@ -44,8 +43,6 @@ struct Change {
   std::function<std::optional<Fence>(size_t device, const Replica&)> fence_missing;
   Replicas::Veto veto;
   std::vector<Head> limited;  // the heads whose quota it changes
-  // The only device that must have it, whose server need not be the named one. Several may have to move.
-  std::optional<DeviceIndex> moving;
   bool needs_managers = true;
   bool needs_policy = true;  // false: new memory may carry it, and may be waiting for it
 };

@@ -16,7 +16,7 @@ class HeadsMirrorTest : public testing::Test {
   uint64_t expect_truth(HeadsMirror& which) {
     const Heads whole = pool.run(read_heads(other, rig.layout));
     pool.bytes_loaded = 0;
-    const Heads seen = pool.run(which.read(channel, rig.layout));
+    const Heads seen = pool.run(which.read(channel));
     EXPECT_EQ(copy_of(bytes_of_all(seen.records)), copy_of(bytes_of_all(whole.records)));
     EXPECT_EQ(seen.header.free, whole.header.free);
     return pool.bytes_loaded;
@@ -48,11 +48,6 @@ TEST_F(HeadsMirrorTest, TrustsNoVersionOfAnEarlierServer) {
   rig.open();
   pool.reset_links();
   expect_truth(mirror);
-}
-
-TEST_F(HeadsMirrorTest, LoadsAllFromADeviceThatCannotListChanges) {
-  pool.features = kOwnFeatures.without(Feature::kManyDevices);
-  for (int reads = 0; reads < 3; ++reads) EXPECT_GT(expect_truth(mirror), 39 * sizeof(HeadRecord));
 }
 
 TEST_F(HeadsMirrorTest, OnlyManagersMayAsk) {

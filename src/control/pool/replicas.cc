@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/base/text.h"
 #include "core/protocol/grace.h"
 
 namespace tenure::control {
@@ -113,6 +114,33 @@ std::vector<Cas> allotments_too_high(const Layout& layout, const Replica& copy, 
   return writes;
 }
 
+// A chain: whoever takes a place fills it, and the version comes last.
+std::vector<Cas> rules_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
+  std::vector<Cas> writes;
+  if (!copy.rules) return writes;
+  const RulesFront front = ManagersBoard::of(copy.heads.header).rules;
+  const Address front_at = layout.header.start + RulesFront::kOffset;
+  std::map<uint64_t, size_t> places;
+  for (size_t place = 0; const RulesRecord& record : *copy.rules) places.emplace(record.id, place++);
+  for (uint64_t used = front.used; const auto& [id, space] : policy.namespaces) {
+    if (writes.size() > kMaxBatch / 2) return writes;
+    const bool is_new = !places.contains(id);
+    if (is_new && used >= kMaxRuled) continue;
+    const size_t place = is_new ? used++ : places[id];
+    if (is_new) writes.push_back({front_at + offsetof(RulesFront, used), place, used});
+    const RulesRecord held = is_new ? RulesRecord() : (*copy.rules)[place];
+    RulesRecord wanted{held.name, id, space.rules};
+    if (is_new) space.name.copy(wanted.name.data(), wanted.name.size());
+    for (size_t at = 0; at < sizeof wanted / sizeof(Setting); ++at) {
+      raise_to(writes, layout.rules.at(place) + at * sizeof(Setting), read_as<Setting>(bytes_of(held), at),
+               read_as<Setting>(bytes_of(wanted), at));
+    }
+  }
+  if (const uint64_t version = policy.rules_version(); version > front.version)
+    writes.push_back({front_at + offsetof(RulesFront, version), front.version, version});
+  return writes;
+}
+
 std::vector<Cas> settings_missing(const Layout& layout, const Replica& copy, const Policy& policy,
                                   const PartOf& part_of) {
   std::vector<Cas> writes = allotments_too_high(layout, copy, policy, part_of);
@@ -148,8 +176,11 @@ std::vector<Cas> settings_missing(const Layout& layout, const Replica& copy, con
   }
   for (const auto& [head, wanted] : policy.members) {
     if (!copy.members.empty())
-      raise_to(writes, layout.member_edits.at(raw(head)), copy.members[raw(head)], wanted);
+      raise_to(writes, layout.members.at(raw(head)), copy.members[raw(head)], wanted);
   }
+  const bool is_chain = writes.empty();
+  if (is_chain) writes = rules_missing(layout, copy, policy);
+  if (is_chain && !writes.empty() && copy.admitting()) writes.insert(writes.begin(), kChainPrefix);
   // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
   // or a party with an old disk would take these settings for an earlier founding's, and raise its own
   // above them.
@@ -425,7 +456,7 @@ Credential for_memory(Credential credential, DeviceId id) {
 
 }  // namespace
 
-// New memory of 0.4.0 asks no question, but any answer that it has was given to it.
+// A device without a server's name asks no question, but any answer that it has was given to it.
 bool Replica::has_caught_up() const {
   return ok() && (roll.server == ServerName{} ? roll.has_all_since(roll.question)
                                               : roll.readiness == Readiness::kCaughtUp);
@@ -441,7 +472,11 @@ Policy Replica::policy() const {
     if (settings != HeadPolicy()) policy.heads.emplace(static_cast<Head>(head), settings);
   }
   for (size_t head = 0; head < members.size(); ++head) {
-    if (members[head] != MemberEdit()) policy.members.emplace(static_cast<Head>(head), members[head]);
+    if (members[head] != MemberSetting()) policy.members.emplace(static_cast<Head>(head), members[head]);
+  }
+  if (!rules) return policy;
+  for (const RulesRecord& record : *rules) {
+    if (record.id != 0) policy.merge(record.id, {std::string(unpadded(record.name)), record.rules});
   }
   return policy;
 }
@@ -451,34 +486,40 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout, HeadsMirror* 
   const std::array<Range, 4> ranges{{{layout.header.start, sizeof(ControlFront)},
                                      {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)},
                                      {layout.servers.start, sizeof(Replica::servers)},
-                                     {layout.member_edits.start, kMaxHeads * sizeof(MemberEdit)}}};
+                                     {layout.members.start, kMaxHeads * sizeof(MemberSetting)}}};
   // What the header says of the records must have held before they were read.
   const auto standing = [](const auto& seen) {
     const ControlHeader& header = seen.header;
     return std::tuple(header.admitting != 0, pool_policy(header, seen.later_devices),
                       ManagersBoard::of(header).turns, Roll::of(header).managers);
   };
-  for (bool has_names = channel.features().has(Feature::kQuorum);;) {
-    const bool has_members = channel.features().has(Feature::kMemberEdits);
-    Future<Reply> policy = channel.load(std::span(ranges).first(has_members ? 4 : has_names ? 3 : 2));
+  for (;;) {
+    Future<Reply> policy = channel.load(ranges);
     Replica copy;
     const uint64_t link = channel.links_opened();
-    const bool mirrors = mirror != nullptr && channel.features().has(Feature::kManyDevices);
-    Task<Heads> heads = mirrors ? mirror->read(channel, layout) : read_heads(channel, layout, kMaxHeads);
+    Task<Heads> heads = mirror != nullptr ? mirror->read(channel) : read_heads(channel, layout, kMaxHeads);
     copy.heads = co_await heads;
     const Reply reply = co_await policy;
     if (!reply.ok()) copy.heads = Heads{reply.status};
     if (!copy.ok()) co_return copy;
-    if (mirrors && link != channel.links_opened()) continue;  // it may have asked again, on another link
+    if (mirror != nullptr && link != channel.links_opened())
+      continue;  // it may have asked again, on another link
     const auto front = read_as<ControlFront>(reply.payload);
     const ByteView rest = ByteView(reply.payload).subspan(sizeof front);
     copy.roll = Roll::of(front.header);
-    if (copy.roll.server != ServerName{} && !std::exchange(has_names, true)) continue;
-    if (has_members != channel.features().has(Feature::kMemberEdits)) continue;
-    if (has_members) copy.members = read_all<MemberEdit>(rest.last(ranges[3].length));
+    copy.members = read_all<MemberSetting>(rest.last(ranges[3].length));
     copy.records = read_all<PolicyRecord>(rest.first(ranges[1].length));
-    if (has_names) copy.servers = read_as<decltype(copy.servers)>(rest.subspan(ranges[1].length));
-    if (standing(front) == standing(copy.heads)) co_return copy;
+    copy.servers = read_as<decltype(copy.servers)>(rest.subspan(ranges[1].length));
+    if (standing(front) != standing(copy.heads)) continue;
+    if (!channel.features().has(Feature::kNamespaceRules)) co_return copy;
+    const uint64_t used = std::min(ManagersBoard::of(copy.heads.header).rules.used, kMaxRuled);
+    copy.rules.emplace();
+    if (used == 0) co_return copy;
+    const uint64_t same_link = channel.links_opened();
+    Loaded<RulesRecord> rules = co_await read_region(channel, layout.rules, used);
+    if (!rules.ok()) co_return Replica{.heads = {rules.status}};
+    copy.rules = std::move(rules.records);
+    if (same_link == channel.links_opened()) co_return copy;
   }
 }
 

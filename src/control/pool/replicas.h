@@ -15,8 +15,9 @@ struct Replica {
   Heads heads;
   std::vector<PolicyRecord> records;  // by Head, for all kMaxHeads
   std::array<Setting, kMaxDevices> servers{};
-  Roll roll;                        // as it was before the rest was read
-  std::vector<MemberEdit> members;  // by Head, or none if the device keeps none
+  Roll roll;                                      // as it was before the rest was read
+  std::vector<MemberSetting> members;             // by Head, or none if the device keeps none
+  std::optional<std::vector<RulesRecord>> rules;  // likewise; those in use
 
   bool ok() const { return heads.ok(); }
   bool admitting() const { return heads.header.admitting != 0; }
@@ -59,6 +60,9 @@ class ManagerPort {
   std::optional<Instant> unread_since;  // when the oldest reading began that has not ended
   // How long the device steadily takes to answer, if that is known. A pinned channel allows for it.
   Duration lag{};
+  // What a manager's polls have heard, for the one reader of each topic to take. Everything, after each poll
+  // of a device that tells no news.
+  News news = News::all();
   std::pair<Setting, Instant> suspension;  // the device's last, and its end by this party's clock
 
  private:

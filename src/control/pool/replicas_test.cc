@@ -96,6 +96,25 @@ TEST_F(NewMemory, TheLaterChangeWinsHoweverTwoDisksOverlap) {
   }
 }
 
+TEST_F(NewMemory, GetsEachOfAThousandRulesOnceFromRivals) {
+  std::array disks{banning(1, 1, false), banning(1, 1, false)};
+  for (uint32_t id = 1; id <= 1000; ++id) {
+    for (uint32_t disk = 0; disk < 2; ++disk) {
+      if (id % 3 != disk)
+        disks[disk].merge(id, {fmt::format("{:n<90}", id), {.limit = {id + disk, 8, disk}}});
+    }
+  }
+  Policy all = disks[0];
+  all.merge(disks[1]);
+  for (Duration lead{}; lead < 6 * TestPool::kRoundTrip; lead += TestPool::kRoundTrip / 2) {
+    bans_after(disks[0], disks[1], lead);
+    const Replica copy = pool.run(Party(pool, kOperator, {}).settle()).at(0);
+    EXPECT_TRUE(copy.policy().namespaces == all.namespaces);
+    EXPECT_EQ(ManagersBoard::of(copy.heads.header).rules.used, 1000);
+    EXPECT_EQ(ManagersBoard::of(copy.heads.header).rules.version, all.rules_version());
+  }
+}
+
 TEST_F(NewMemory, AFoundingThatLostTheRaceUndoesNothing) {
   pool.run(Party(pool, kOperator, banning(1, 1, false)).settle());
   Party loser(pool, kManager, {.founded = 2});
@@ -167,17 +186,9 @@ TEST_F(NewMemory, ALiftedBanFencesNoLaterIncarnation) {
   }
 }
 
-TEST(ManyDevices, EachKeepsThePolicyOfAllAndShutsOutPartiesThatKnowSixteen) {
+TEST(ManyDevices, EachKeepsThePolicyOfAll) {
   TestPool pool;
   for (size_t device = 0; device < 34; ++device) pool.add(8);
-  const Identity manager{.role = Role::kManager};
-  const device::Hail old{.features = kOwnFeatures.without(Feature::kManyDevices)};
-  device::Device& first = *pool.rigs[0].device;
-  const device::Client connected{
-      &first, first.admit({}, manager, device::kStart, old).session, {}, device::kStart};
-  const Range word{pool.rigs[0].layout.header.start, sizeof(uint64_t)};
-  ASSERT_EQ(connected.send(Op::kLoad, bytes_of(word)).status(), Status::kOk);
-
   Replicas replicas(pool, Key(), kOperator);
   replicas.extend(pool.sites);
   Policy policy{.draining = {1, 8, 1}};
@@ -189,8 +200,6 @@ TEST(ManyDevices, EachKeepsThePolicyOfAllAndShutsOutPartiesThatKnowSixteen) {
     EXPECT_EQ(copy.heads.header.is_draining(), device == 0 || device == 33) << device;
     ++device;
   }
-  EXPECT_EQ(connected.send(Op::kLoad, bytes_of(word)).status(), Status::kReplaced);
-  EXPECT_EQ(first.admit({}, manager, device::kStart, old).status, Status::kBadVersion);
 }
 
 }  // namespace

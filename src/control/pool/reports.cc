@@ -25,8 +25,7 @@ DeviceReport parse_report(const Reply& reply) {
     report.roots = json.value("roots", report.roots);
     report.on_root_key = json.value("on_root_key", report.on_root_key);
     json.at("on_next_key").get_to(report.on_next_key);
-    if (json.contains("narrow")) json.at("narrow").get_to(report.narrow.emplace());
-    report.members = json.value("members", report.members);
+    report.ended = json.value("ended", report.ended);
     report.traffic = json.value("traffic", report.traffic);
     return report;
   } catch (const Json::exception&) {

@@ -27,11 +27,8 @@ struct DeviceReport {
   // The agents and managers whose latest connection for beats or polls had a key from the one or the other.
   std::set<std::pair<Role, Head>> on_root_key;
   std::set<std::pair<Role, Head>> on_next_key;
-  // The connected parties that can use only 16 devices. Nothing, if the device itself is such a one.
-  std::optional<std::set<std::pair<Role, Head>>> narrow;
   TrafficByHead traffic;
-  std::map<Head, uint32_t>
-      members;  // of the pool-wide cache, by its own cluster.toml: which holder of each head
+  std::map<Head, uint32_t> ended;  // the holders of whom its own cluster.toml says `share_cache = false`
 
   Duration managers_silence() const;  // since any of them was heard
 };

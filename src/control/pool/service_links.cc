@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kProbeInterval = 5s;
 constexpr Duration kProbeSpacing = 250ms;  // among all the probes that one device gets
+constexpr int64_t kProbesAtOnce = 4;       // of one daemon in an interval. Most faults are on many paths
 constexpr size_t kProbeBytes = 16 << 10;   // fills a jumbo frame
 constexpr unsigned kLossesToTell = 2;      // one may be a device's restart
 
@@ -17,17 +18,12 @@ ServiceLinks::ServiceLinks(Runtime& runtime, const Credential& credential, std::
   extend(sites);
 }
 
-Credential ServiceLinks::credential(DeviceIndex device) const {
-  Credential credential = credential_;
-  credential.identity.device_index = device;
-  return credential;
-}
-
 void ServiceLinks::extend(std::span<const Site> sites) {
   constexpr Duration kPatience = 2s;
   while (channels_.size() < sites.size()) {
-    channels_.emplace_back(runtime_, sites[channels_.size()].tcp(),
-                           credential(DeviceIndex{} + channels_.size()), kPatience);
+    Credential credential = credential_;
+    credential.identity.device_index = DeviceIndex{} + channels_.size();
+    channels_.emplace_back(runtime_, sites[channels_.size()].tcp(), credential, kPatience);
   }
   for (size_t device = 0; device < sites.size(); ++device) {
     channels_[device].follow(sites[device].tcp());
@@ -58,7 +54,7 @@ Task<> NoticeSender::run() {
         std::exchange(was_in_trouble, !problem.empty()) || was_in_trouble || when_ == When::kAlways;
     while (paths_.size() < links_.size()) {
       // Daemons that start together must not probe together.
-      const Duration lead(links_.runtime().random() % (probe_interval_ - kProbeInterval + 1ns).count());
+      const Duration lead(links_.runtime().random() % (round_of_probes() - kProbeInterval + 1ns).count());
       paths_.push_back({.probed_at = links_.runtime().now() - lead});
     }
     for (size_t device = 0; device < paths_.size(); ++device) {
@@ -67,6 +63,10 @@ Task<> NoticeSender::run() {
     }
     co_await sleep(links_.runtime(), kNoticeInterval);
   }
+}
+
+Duration NoticeSender::round_of_probes() const {
+  return probe_interval_ * std::max<int64_t>(std::ssize(links_), kProbesAtOnce) / kProbesAtOnce;
 }
 
 std::string NoticeSender::trouble() const {
@@ -82,7 +82,8 @@ std::string NoticeSender::trouble() const {
 Task<> NoticeSender::tend(DeviceIndex device, std::string problem, bool is_due) {
   if (is_due) co_await send(device, problem);
   Path& path = paths_[raw(device)];
-  if (path.losses != 1 && links_.runtime().now() - path.probed_at < probe_interval_) co_return;
+  const Duration interval = path.losses == 0 ? round_of_probes() : probe_interval_;
+  if (path.losses != 1 && links_.runtime().now() - path.probed_at < interval) co_return;
   path.probed_at = links_.runtime().now();
   // An answer to no question: the device reads all of it, and refuses it at the same length.
   const ServiceRequest probe{.call = ServiceCall::kAnswer};

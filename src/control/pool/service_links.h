@@ -23,8 +23,6 @@ class ServiceLinks {
 
   Future<Reply> call(DeviceIndex device, const ServiceRequest& request, ByteView more = {});
 
-  const Endpoint& endpoint(DeviceIndex device) const { return channels_.at(raw(device)).endpoint(); }
-  Credential credential(DeviceIndex device) const;
   size_t size() const { return channels_.size(); }
   Runtime& runtime() const { return runtime_; }
 
@@ -56,6 +54,7 @@ class NoticeSender {
   };
 
   Task<> run();
+  Duration round_of_probes() const;  // in which each sound path gets one
   std::string trouble() const;
   Task<bool> send(DeviceIndex device, std::string problem);
   Task<> tend(DeviceIndex device, std::string problem, bool is_due);

@@ -28,5 +28,17 @@ TEST(Probes, ManyDaemonsThatStartTogetherTakeTurns) {
   EXPECT_GE(probes, kDaemons);
 }
 
+TEST(Probes, OfOneDaemonAreNoMoreOnManyDevicesThanOnFour) {
+  TestPool pool;
+  while (pool.rigs.size() < 16) pool.add(64);
+  int probes = 0;
+  pool.loses_reply = [&probes] { return ++probes == 0; };
+  ServiceLinks links(pool, {pool.rigs[0].manager.identity()}, pool.sites);
+  const NoticeSender sender(links, NoticeSender::When::kInTrouble, [] { return ""; });
+  pool.pass(21s);
+  EXPECT_EQ(probes, 16);
+  EXPECT_EQ(pool.dials, 16);
+}
+
 }  // namespace
 }  // namespace tenure::control

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "core/protocol/batches.h"
 #include "core/protocol/sweep.h"
 
 namespace tenure::control {
@@ -15,40 +14,27 @@ constexpr uint64_t kFlightGrowth = 16;
 constexpr uint64_t kLargestFlight = 256;
 constexpr BlockCount kFullStep = SweepStep::kMostWords - kSegmentBlocks;
 
-// A load's reply is as long as was asked for, so each asks for about twice what the last one found.
-constexpr uint64_t kFewestEntries = 2 * kSegmentBlocks;
-constexpr uint64_t kMostEntries = (256 << 10) / sizeof(StaleBlock);
-constexpr uint64_t kMostStepsInFlight = 4;
-constexpr BlockCount kLaneWorth = 4 * kMostEntries;
+// A pass that frees this many more than its counts show has met a later fence.
+constexpr BlockCount kMostUnexpected = 65'536;
 
 // Frees what the device lists, whoever's it is, until the device's `counts` of some of those words are 0.
-// A device of 0.4.0 takes no steps itself. There it loads the list, and sends a CAS for each word.
 class Pass {
  public:
   Pass(Channel& channel, const Layout& layout, Stale kind, std::vector<Range> counts)
-      : channel_(channel),
-        layout_(layout),
-        kind_(kind),
-        list_(layout.stale[raw(kind)].start),
-        counts_(std::move(counts)) {}
+      : channel_(channel), layout_(layout), kind_(kind), counts_(std::move(counts)) {}
 
   Task<Swept> run() {
+    if (counts_.empty()) co_return swept_;
     const Reply counts = co_await channel_.load(counts_);
     take_counts(counts);
     expected_ = left_;
-    std::vector<Task<>> lanes;
-    if (channel_.features().has(Feature::kSweep)) {
-      lanes.push_back(ask_for_steps());
-    } else {
-      while (lanes.size() < kMostStepsInFlight) lanes.push_back(take_steps(lanes.size() * kLaneWorth));
-    }
-    for (Task<>& lane : lanes) co_await lane;
+    co_await ask_for_steps();
     co_return swept_;
   }
 
   // Whether it ended because it found far more than its counts show, and so may have too little in flight.
   bool is_outgrown() const {
-    return swept_.status == Status::kUnswept && swept_.freed > expected_ + kLaneWorth;
+    return swept_.status == Status::kUnswept && swept_.freed > expected_ + kMostUnexpected;
   }
 
  private:
@@ -69,7 +55,7 @@ class Pass {
   void end_unless_gaining(uint64_t loads, BlockCount freed) {
     idle_loads_ = freed > 0 ? 0 : idle_loads_ + loads;
     if (idle_loads_ >= loads_in_a_round()) end(Status::kUnswept);
-    if (kind_ == Stale::kOfIncarnations && swept_.freed > expected_ + kLaneWorth) end(Status::kUnswept);
+    if (kind_ == Stale::kOfIncarnations && swept_.freed > expected_ + kMostUnexpected) end(Status::kUnswept);
   }
 
   Task<> ask_for_steps() {
@@ -94,44 +80,9 @@ class Pass {
     }
   }
 
-  // It leaves the last `spared` words to the others, since steps that go round together get the same ones.
-  Task<> take_steps(BlockCount spared) {
-    std::vector<Cas> victims;
-    for (uint64_t entries = left_; !over_ && left_ > spared; entries = 2 * victims.size()) {
-      const Reply listed = co_await load_list(entries);
-      victims = cases_that_free(layout_, listed.payload);
-      if (!listed.ok()) co_return end(listed.status);
-      const BlockCount freed = co_await free_all(victims);
-      end_unless_gaining(1, freed);
-    }
-  }
-
-  // Returns how many it freed, and reads the counts after them.
-  Task<BlockCount> free_all(std::span<const Cas> victims) {
-    std::vector<Future<Reply>> freeing;
-    for (const auto& batch : batches_of(victims)) freeing.push_back(channel_.cas(batch.items));
-    const Reply counts = co_await channel_.load(counts_);
-    BlockCount freed = victims.size();
-    for (Future<Reply>& future : freeing) {
-      const Reply reply = co_await future;
-      freed -= reply.payload.size() / sizeof(Miss);
-      if (!reply.ok()) end(reply.status);
-    }
-    swept_.freed += freed;
-    take_counts(counts);
-    co_return freed;
-  }
-
-  Future<Reply> load_list(uint64_t entries) {
-    ++swept_.loads;
-    return channel_.load(
-        list_, std::clamp(entries + kSegmentBlocks, kFewestEntries, kMostEntries) * sizeof(StaleBlock));
-  }
-
   Channel& channel_;
   const Layout& layout_;
   const Stale kind_;
-  const Address list_;
   const std::vector<Range> counts_;
   BlockCount expected_ = 0;
   BlockCount left_ = 0;
@@ -184,7 +135,6 @@ Task<Swept> sweep_slots(Channel& channel, const Layout& layout, std::bitset<kMax
     const Address record = layout.slots.at(Layout::slot_index(channel.identity().head, Slot{slot}));
     if (slots[slot]) counts.push_back({record + offsetof(SlotRecord, owned), sizeof(BlockCount)});
   }
-  if (counts.empty()) co_return Swept{};
   Pass pass(channel, layout, Stale::kOfSlots, std::move(counts));
   const Swept swept = co_await pass.run();
   co_return swept;
@@ -195,7 +145,6 @@ Task<Swept> sweep_workers(Channel& channel, const Layout& layout, std::set<Head>
   counts.reserve(heads.size());
   for (const Head head : heads)
     counts.push_back({layout.heads.at(raw(head)) + offsetof(HeadRecord, owned), sizeof(BlockCount)});
-  if (counts.empty()) co_return Swept{};
   Pass pass(channel, layout, Stale::kOfSlots, std::move(counts));
   const Swept swept = co_await pass.run();
   co_return swept;

@@ -8,14 +8,9 @@
 namespace tenure::control {
 namespace {
 
-// The parameter is whether the device takes the steps itself, as one of 0.4.0 does not.
-class SweepTest : public testing::TestWithParam<bool> {
+class SweepTest : public testing::Test {
  protected:
   static constexpr uint32_t kSegments = 2000;
-
-  SweepTest() {
-    pool.features = GetParam() ? kOwnFeatures.with(Feature::kSweep) : kOwnFeatures.without(Feature::kSweep);
-  }
 
   Channel channel_of(const device::Client& client) {
     return {pool, pool.sites[0].endpoint, {client.identity()}};
@@ -41,9 +36,8 @@ class SweepTest : public testing::TestWithParam<bool> {
   device::Rig& rig = pool.add((kSegments - 1) * kSegmentBlocks + 7);
   Channel manager = channel_of(rig.manager);
 };
-INSTANTIATE_TEST_SUITE_P(, SweepTest, testing::Bool(), testing::PrintToStringParamName());
 
-TEST_P(SweepTest, OneBlockIsFreeInTenSecondsThoughEachTurnTakesThree) {
+TEST_F(SweepTest, OneBlockIsFreeInTenSecondsThoughEachTurnTakesThree) {
   claim_in_every_segment(rig.worker(1), 0);
   const device::Client victim = rig.worker(0);
   ASSERT_EQ(rig.claim(victim, rig.layout.blocks - 1), Status::kOk);
@@ -57,7 +51,7 @@ TEST_P(SweepTest, OneBlockIsFreeInTenSecondsThoughEachTurnTakesThree) {
   EXPECT_EQ(rig.record(0).stale, 0);
 }
 
-TEST_P(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
+TEST_F(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 600), Status::kOk);
   ASSERT_EQ(rig.claim(rig.worker(0), rig.layout.blocks - 7, 7), Status::kOk);
   ASSERT_EQ(rig.claim(rig.worker(0), 600, 3), Status::kOk);
@@ -75,7 +69,7 @@ TEST_P(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   EXPECT_EQ(rig.header().rejections, 0);
 }
 
-TEST_P(SweepTest, MoreSweepersLoadNoMore) {
+TEST_F(SweepTest, MoreSweepersLoadNoMore) {
   std::vector<uint64_t> loaded;
   for (const unsigned sweepers : {1, 2, 4}) {
     claim_in_every_segment(rig.worker(10 + sweepers), sweepers);
@@ -100,7 +94,7 @@ TEST_P(SweepTest, MoreSweepersLoadNoMore) {
   }
 }
 
-TEST_P(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
+TEST_F(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
   pool.round_trip = 40ms;
   std::vector<Duration> took;
   for (const bool together : {true, false}) {
@@ -124,7 +118,7 @@ TEST_P(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
   EXPECT_LT(took[1], took[0] + 20 * pool.round_trip);
 }
 
-TEST_P(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
+TEST_F(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
   claim_in_every_segment(rig.worker(100), 0);
   std::deque<Channel> agents;
   for (unsigned head = 0; head < 64; ++head) {
@@ -144,7 +138,7 @@ TEST_P(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
   EXPECT_LT(pool.bytes_loaded, rig.layout.blocks * sizeof(Word) / 2);
 }
 
-TEST_P(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
+TEST_F(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
   claim_in_every_segment(rig.worker(1), 1);
   const device::Client worker = rig.worker(3);
   claim_in_every_segment(worker, 0);
@@ -156,18 +150,18 @@ TEST_P(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
   EXPECT_LT(pool.bytes_loaded, rig.layout.blocks * sizeof(Word) / 50);
 }
 
-TEST_P(SweepTest, AWorkerCannotTakeAPartOfTheList) {
+TEST_F(SweepTest, AWorkerCannotTakeAPartOfTheList) {
   Channel worker = channel_of(rig.worker(0));
   EXPECT_EQ(pool.run(load_list(worker)).status, Status::kDenied);
 }
 
-TEST_P(SweepTest, AWatershedRaisedTooEarlyHidesNothing) {
+TEST_F(SweepTest, AWatershedRaisedTooEarlyHidesNothing) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 5), Status::kOk);
   ASSERT_EQ(rig.attach(0).swap(rig.layout.heads.at(0) + offsetof(HeadRecord, swept), 0, 1), Status::kOk);
   EXPECT_EQ(pool.run(sweep(manager)).freed, 5);
 }
 
-TEST_P(SweepTest, ABrokenPassRaisesNoWatershed) {
+TEST_F(SweepTest, ABrokenPassRaisesNoWatershed) {
   const device::Client worker = rig.worker(0);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
@@ -181,7 +175,7 @@ TEST_P(SweepTest, ABrokenPassRaisesNoWatershed) {
   EXPECT_EQ(taken(), 0);
 }
 
-TEST_P(SweepTest, SweepsOnlyTheNamedSlots) {
+TEST_F(SweepTest, SweepsOnlyTheNamedSlots) {
   const device::Client agent = rig.attach(0);
   const device::Client dead = rig.join(agent, 31);
   ASSERT_EQ(rig.claim(rig.join(agent, 0), 0, 2), Status::kOk);
@@ -193,7 +187,7 @@ TEST_P(SweepTest, SweepsOnlyTheNamedSlots) {
   EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31)).loads, 0);
 }
 
-TEST_P(SweepTest, ALeaseCostsOneRoundOfTheTableAndIsWaitedOut) {
+TEST_F(SweepTest, ALeaseCostsOneRoundOfTheTableAndIsWaitedOut) {
   const device::Client worker = rig.worker(0);
   ASSERT_EQ(rig.claim(worker, 0, 4000), Status::kOk);
   worker.read<HeadRecord>(rig.layout.heads.at(0));
@@ -207,10 +201,8 @@ TEST_P(SweepTest, ALeaseCostsOneRoundOfTheTableAndIsWaitedOut) {
 }
 
 class BusyLinkTest : public SweepTest {};
-INSTANTIATE_TEST_SUITE_P(, BusyLinkTest, testing::Values(true), testing::PrintToStringParamName());
 
-// One connection's part of 1 Gbit/s, among 350 that write.
-TEST_P(BusyLinkTest, AMillionBlocksAreFreeInTwoSeconds) {
+TEST_F(BusyLinkTest, AMillionBlocksAreFreeInTwoSeconds) {
   pool.round_trip = 40ms;
   pool.per_byte = 2800ns;
   const device::Client worker = rig.worker(0);

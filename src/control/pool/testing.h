@@ -20,7 +20,9 @@ class TestPool : public Runtime {
     const auto call_sweepers = [this, index = rigs.size()] {
       if (has_lanes) sweeps_[index] = after(0s, [this, index] { sweep_overdue(index); });
     };
-    return rigs.emplace_back(device::DeviceOptions{.blocks = blocks, .call_sweepers = call_sweepers});
+    const auto tell = [this, index = rigs.size()](std::optional<Head> head) { tell_news(index, head); };
+    return rigs.emplace_back(
+        device::DeviceOptions{.blocks = blocks, .tell = tell, .call_sweepers = call_sweepers});
   }
 
   // It then admits nobody, as a new device does.
@@ -56,6 +58,7 @@ class TestPool : public Runtime {
   std::vector<bool> down;  // its traffic is dropped
   Duration round_trip = kRoundTrip;
   std::array<Duration, kMaxDevices> lag{};  // on top of that
+  std::bitset<kMaxDevices> crowded;         // their lag is time in their queue
   Duration spacing{};                       // the least time between two requests of one link
   Duration per_byte{};                      // of a request, on top of that
   Duration per_dial{};                      // dials take turns, those that were given up too
@@ -67,6 +70,12 @@ class TestPool : public Runtime {
   Features features = kOwnFeatures;  // of the links that open from now on
   // Asked after each request has run. True: its link passes nothing more.
   std::function<bool()> loses_reply = [] { return false; };
+
+ protected:
+  // That head's workers, or with none the managers, may have news there.
+  virtual void tell_news(size_t device, std::optional<Head> /*head*/) {
+    for (TestLink* link : links_) link->tell_news(device);
+  }
 
  private:
   class TestLink : public Link {
@@ -82,6 +91,7 @@ class TestPool : public Runtime {
             rig.admit(identity, pool_.device_time() + pool_.clock_lead[device_]);
         if (admission.status != Status::kOk) return observer_.on_close(admission.status, admission.cause);
         session_ = admission.session;
+        if (!pool_.features.has(Feature::kReplyNews)) session_.news = {};
         observer_.on_open(rig.device->info());
       });
     }
@@ -93,16 +103,29 @@ class TestPool : public Runtime {
       Bytes payload(first.begin(), first.end());
       payload.insert(payload.end(), second.begin(), second.end());
       sent_at_ = std::max(sent_at_, pool_.now()) + pool_.per_byte * std::ssize(payload);
-      later([this, op, payload](device::Rig& rig) {
+      const Duration queued = pool_.crowded[device_] ? pool_.lag[device_] : 0s;
+      later([this, op, payload, queued](device::Rig& rig) {
         const device::Client client{
             &*rig.device, session_, {}, pool_.device_time() + pool_.clock_lead[device_]};
         const device::Reply reply = client.send(op, payload);
+        session_.news = client.session.news;
         rig.drain();
         rig.sink.records.clear();
         broken_ = pool_.loses_reply();
         if (broken_) return;
         pool_.bytes_loaded += reply.payload().size();
-        observer_.on_reply({reply.status(), reply.header().cause, reply.header().now, reply.payload()});
+        ReplyView view = ReplyView::of(reply.header(), reply.payload());
+        if (pool_.features.has(Feature::kReplyNews)) view.queued = queued;
+        observer_.on_reply(view);
+      });
+    }
+    void tell_news(size_t device) {
+      if (device != device_ || telling_) return;
+      telling_ = pool_.after(pool_.round_trip / 2, [this] {
+        telling_.reset();
+        if (broken_ || pool_.down[device_]) return;
+        if (const News news = session_.news.for_event(); news.any())
+          observer_.on_reply({.status = Status::kRung, .news = news});
       });
     }
     Features features() const override { return pool_.features; }
@@ -132,6 +155,7 @@ class TestPool : public Runtime {
     Instant sent_at_;  // the last byte so far
     Instant last_due_;
     std::deque<Timer> timers_;
+    std::optional<Timer> telling_;
   };
 
   DeviceTime device_time() const { return device::kStart + now_.time_since_epoch(); }

@@ -35,6 +35,8 @@ inline constexpr uint32_t kMaxDevices = 64;
 inline constexpr uint32_t kFirstDevices = 16;  // those for which the formats of 0.4.0 have room
 inline constexpr uint32_t kMaxManagers = 8;
 inline constexpr BlockCount kMaxPoolBlocks = BlockCount{1} << 26;  // 128 TiB
+// Removed devices keep their numbers, so these run further than a pool is large. Each fits 32 bits.
+inline constexpr PoolBlock kEndOfPoolBlocks = kMaxDevices * kMaxPoolBlocks;
 inline constexpr BlockCount kMaxClaimBlocks = 65536;
 
 constexpr Address address_of(Block block) { return Address{raw(block) * kBlockBytes}; }

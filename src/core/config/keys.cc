@@ -17,13 +17,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFormat = "tenure-key-1";
 
-uint64_t hash_of(std::string_view text) {
-  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
-                     text.size(), nullptr, 0);
-  return read_as<uint64_t>(bytes_of(hash));
-}
-
 }  // namespace
 
 void write_key(const Path& file, const HeadKey& key) {
@@ -60,8 +53,14 @@ HeadKey read_key(const Path& file, std::string_view whose) {
   return key;
 }
 
-uint64_t fingerprint(std::string_view text) { return hash_of(text); }
-uint64_t fingerprint(const Key& key) { return hash_of(text_of(bytes_of(key))); }
+uint64_t fingerprint(std::string_view text) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
+  return read_as<uint64_t>(bytes_of(hash));
+}
+
+uint64_t fingerprint(const Key& key) { return fingerprint(text_of(bytes_of(key))); }
 
 Path head_key_file(const Path& keys, Head head) { return keys / fmt::format("head-{}.key", raw(head)); }
 
@@ -96,7 +95,7 @@ uint64_t Config::digest() const {
   for (const HostConfig& host : hosts) {
     if (host.weight != 1) facts += fmt::format(", {} weighs {}", raw(host.head), host.weight);
   }
-  return hash_of(facts) | 1;
+  return fingerprint(facts) | 1;
 }
 
 HeadKey Config::head_key(Head head) const {

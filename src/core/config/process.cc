@@ -111,13 +111,6 @@ int Child::wait() {
   return status_.value();
 }
 
-int Child::stop(Duration patience) {
-  signal(SIGCONT);
-  signal(SIGTERM);
-  if (!wait_for(patience)) signal(SIGKILL);
-  return wait();
-}
-
 std::filesystem::path own_executable() {
   constexpr std::string_view kReplaced = " (deleted)";
   std::string file = std::filesystem::read_symlink("/proc/self/exe");

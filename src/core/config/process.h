@@ -41,9 +41,6 @@ class Child {
   std::optional<int> wait_for(Duration patience);
   int wait();
 
-  // SIGTERM, and SIGKILL once `patience` is over. Wakes it if it was paused.
-  int stop(Duration patience = 5s);
-
  private:
   void reap(int flags);
 

@@ -31,13 +31,6 @@ TEST(Child, IsNotWaitedForWhileAnotherProcessHasItsDescriptors) {
   EXPECT_EQ(Child({"sleep", "30"}, options).wait_for(100ms), std::nullopt);
 }
 
-TEST(Child, StopsEvenWhenPaused) {
-  Child child({"sleep", "600"});
-  child.signal(SIGSTOP);
-  EXPECT_EQ(child.wait_for(10ms), std::nullopt);
-  EXPECT_EQ(child.stop(), 128 + SIGTERM);
-}
-
 TEST(Child, DiesWithTheThreadThatStartedIt) {
   std::optional<Child> child;
   std::thread([&child] { child = Child({"sleep", "600"}); }).join();

@@ -14,6 +14,7 @@
 #include "core/base/text.h"
 #include "core/config/address.h"
 #include "core/config/keeper_file.h"
+#include "core/config/keys.h"
 #include "core/config/pids.h"
 
 namespace tenure::cluster {
@@ -61,10 +62,7 @@ void refuse_if_running(const Config& config) {
 }
 
 Path hashed(const Path& dir) {
-  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(dir.c_str()),
-                     dir.native().size(), nullptr, 0);
-  return Path(kTmpfs) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash.begin(), hash.begin() + 8, ""));
+  return Path(kTmpfs) / fmt::format("{}{:016x}", kPrefix, be64toh(fingerprint(dir.native())));
 }
 
 // Empty if it is none.

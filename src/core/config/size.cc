@@ -1,7 +1,9 @@
 #include "core/config/size.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <limits>
@@ -57,6 +59,8 @@ uint64_t parse_size(std::string_view text) {
     if (fraction) divisor *= 10;
   }
   if (unit.starts_with(',')) throw refuse("write it without a comma, as in 1024GiB or 1.5TiB");
+  if (!std::ranges::all_of(whole, absl::ascii_isascii))
+    throw refuse("it has a character that is not ASCII, such as a no-break space; type it again");
   const std::optional<unsigned> shift = shift_of(unit);
   if (count == 0 || !shift) throw refuse("write a number and a unit (B, KiB, MiB, GiB, TiB), as in 8TiB");
 

@@ -26,6 +26,7 @@ TEST(Size, ThatCouldMeanSomethingElseIsRefused) {
     EXPECT_THAT([typed] { parse_size(typed); }, complains("is not a size")) << typed;
   }
   EXPECT_THAT([] { parse_size("1,5T"); }, complains("without a comma"));
+  EXPECT_THAT([] { parse_size("512\u00a0MiB"); }, complains("no-break space"));
   EXPECT_THAT([] { parse_size("16EiB"); }, complains("too large"));
   EXPECT_THAT([] { parse_size(std::string(400, '9')); }, complains("too many digits"));
 }

@@ -71,19 +71,23 @@ class OpenSslAead final : public Aead {
 // OpenSSL 3.0 does not use the vector forms of the AES instructions, and takes up to six times as long.
 class IpsecMbGcm final : public Aead {
  public:
-  IpsecMbGcm(const IMB_MGR& calls, Way way) : calls_(calls), seals_(way == Way::kSeal) {}
+  IpsecMbGcm(IMB_MGR* calls, Way way) : calls_(calls), seals_(way == Way::kSeal) {}
   ~IpsecMbGcm() override { OPENSSL_cleanse(&key_, sizeof key_); }
 
-  void set_key(const Key& key) override { IMB_AES256_GCM_PRE(&calls_, key.data(), &key_); }
+  void set_key(const Key& key) override { IMB_AES256_GCM_PRE(calls_, key.data(), &key_); }
 
   bool run(uint64_t number, ByteView from, std::byte* to, Tag& tag) override {
     if (seals_ && from.size() > kStep) return seal_cold(number, from, to, tag);
     gcm_context_data context;
+    const auto nonce = nonce_of(number);
+    if (seals_) {
+      IMB_AES256_GCM_ENC(calls_, &key_, &context, chars(to), chars(from.data()), from.size(), nonce.data(),
+                         nullptr, 0, chars(tag.data()), tag.size());
+      return true;
+    }
     Tag found = {~tag[0]};  // so that a call which the library refuses opens nothing
-    (seals_ ? calls_.gcm256_enc : calls_.gcm256_dec)(&key_, &context, chars(to), chars(from.data()),
-                                                     from.size(), nonce_of(number).data(), nullptr, 0,
-                                                     chars(found.data()), found.size());
-    if (seals_) tag = found;
+    IMB_AES256_GCM_DEC(calls_, &key_, &context, chars(to), chars(from.data()), from.size(), nonce.data(),
+                       nullptr, 0, chars(found.data()), found.size());
     return CRYPTO_memcmp(tag.data(), found.data(), found.size()) == 0;
   }
 
@@ -93,19 +97,19 @@ class IpsecMbGcm final : public Aead {
   // The processor's own prefetching stops at each page.
   bool seal_cold(uint64_t number, ByteView from, std::byte* to, Tag& tag) const {
     gcm_context_data context;
-    calls_.gcm256_init(&key_, &context, nonce_of(number).data(), nullptr, 0);
+    IMB_AES256_GCM_INIT(calls_, &key_, &context, nonce_of(number).data(), nullptr, 0);
     for (size_t done = 0, fetched = 0; done < from.size(); done += kStep) {
       for (; fetched < std::min(done + 3 * kStep, from.size()); fetched += 64)
         __builtin_prefetch(&from[fetched]);
-      calls_.gcm256_enc_update(&key_, &context, chars(to + done), chars(&from[done]),
-                               std::min(kStep, from.size() - done));
+      IMB_AES256_GCM_ENC_UPDATE(calls_, &key_, &context, chars(to + done), chars(&from[done]),
+                                std::min(kStep, from.size() - done));
     }
-    calls_.gcm256_enc_finalize(&key_, &context, chars(tag.data()), tag.size());
+    IMB_AES256_GCM_ENC_FINALIZE(calls_, &key_, &context, chars(tag.data()), tag.size());
     return true;
   }
 
   alignas(64) gcm_key_data key_{};  // its header says so only if LINUX is defined
-  const IMB_MGR& calls_;
+  IMB_MGR* const calls_;
   const bool seals_;
 };
 #endif
@@ -136,18 +140,18 @@ bool has_quick_gcm() {
 static void choose_code(IMB_MGR* calls) {
   if (__builtin_cpu_supports("avx512f") || !has_quick_gcm()) return init_mb_mgr_auto(calls, nullptr);
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) return init_mb_mgr_avx2(calls);
-  __builtin_cpu_supports("avx") ? init_mb_mgr_avx(calls) : init_mb_mgr_sse(calls);
+  init_mb_mgr_sse(calls);  // version 2.0 has no code for AVX alone
 }
 
 std::unique_ptr<Aead> aes_256_gcm(Aead::Way way) {
   const std::lock_guard no_forks(setting_up);
-  static const IMB_MGR* const kCalls = [] {
+  static IMB_MGR* const kCalls = [] {
     IMB_MGR* const calls = alloc_mb_mgr(0);
     if (calls != nullptr) choose_code(calls);
     require(calls != nullptr && imb_get_errno(calls) == 0, "intel-ipsec-mb cannot start");
     return calls;
   }();
-  return std::make_unique<IpsecMbGcm>(*kCalls, way);
+  return std::make_unique<IpsecMbGcm>(kCalls, way);
 }
 #else
 bool has_quick_gcm() { return true; }

@@ -22,10 +22,8 @@ void Conversation::Lent<Span>::advance(size_t bytes) {
   if (left == 0 && on_moved) on_moved();
 }
 
-Conversation::Conversation(std::unique_ptr<Pipe> pipe, Features features)
-    : pipe_(std::move(pipe)),
-      packs_(packs(*pipe_, features)),
-      pads_(pipe_->is_sound_ring() && features.has(Feature::kPadding)) {}
+Conversation::Conversation(std::unique_ptr<Pipe> pipe)
+    : pipe_(std::move(pipe)), packs_(packs(*pipe_)), pads_(pipe_->is_sound_ring()) {}
 
 void Conversation::send(Op op, ByteView first, ByteView second) {
   const std::optional<Bytes> packed =
@@ -126,7 +124,7 @@ std::optional<ReplyView> Conversation::next_reply() {
   while (!placing_) {
     const auto frame = first_frame<ReplyHeader>(input.view());
     const ReplyHeader& header = frame.header;
-    ReplyView reply{header.status, header.cause, header.now, frame.payload, header.counted != 0};
+    ReplyView reply = ReplyView::of(header, frame.payload);
     const bool has_place = !places_.empty() && places_.front().position == replies_;
     if (has_place && header.size == places_.front().left && header.status == Status::kOk &&
         header.packed == 0) {

@@ -14,7 +14,7 @@ class Conversation {
  public:
   static constexpr size_t kLarge = 16 << 10;  // less is copied, so that it shares a packet and a record
 
-  Conversation(std::unique_ptr<Pipe> pipe, Features features);
+  explicit Conversation(std::unique_ptr<Pipe> pipe);
 
   Pipe& pipe() const { return *pipe_; }
 

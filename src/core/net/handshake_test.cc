@@ -27,7 +27,7 @@ Key filled(unsigned char byte) {
 
 Challenge any_challenge() {
   Challenge challenge{.terms = {filled(3)}};
-  std::ranges::copy(kGreets, challenge.terms.nonce.begin());
+  std::memcpy(std::ranges::copy(kOffers, challenge.terms.nonce.data()).out, &kRequiredFeatures, 2);
   return challenge;
 }
 
@@ -44,7 +44,7 @@ Bytes feed(Handshake& side, ByteView bytes) {
 
 // Two sides, and whoever sits between them.
 struct Talk {
-  Talk(bool client_encrypts, bool device_encrypts, Features device_offer = {})
+  Talk(bool client_encrypts, bool device_encrypts, Features device_offer = kRequiredFeatures)
       : client({kWorker, key_of(filled(1), kWorker)}, client_encrypts, filled(2)),
         device(filled(1), device_encrypts, filled(3), device_offer) {}
 
@@ -57,6 +57,7 @@ struct Talk {
       return passed;
     };
     Bytes last = feed(device, pass(feed(client, pass(feed(device, pass(client.hello()))))));
+    admitted_with = device.features();
     if (device.room().empty() && !device.failed()) last = copy_of(device.conclude(kWelcome, {kToken}));
     feed(client, pass(last));
   }
@@ -65,6 +66,7 @@ struct Talk {
   ClientHandshake client;
   DeviceHandshake device;
   std::vector<Bytes> messages;
+  Features admitted_with;
 };
 
 ByteQueue sealed_by(Cipher& cipher, ByteView plain) {
@@ -96,7 +98,7 @@ TEST(Handshake, EitherSideCanInsistOnEncryption) {
 
 // The bits that ask for encryption are among these.
 TEST(Handshake, NoByteCanBeChangedOnTheWay) {
-  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + offsetof(Greeting, stripe);
+  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting);
   for (size_t position = 0; position < kToDevice + sizeof(Verdict) + sizeof(Welcome); ++position) {
     Talk talk(true, true);
     talk.run(position);
@@ -106,8 +108,8 @@ TEST(Handshake, NoByteCanBeChangedOnTheWay) {
 }
 
 TEST(Handshake, CarriesAGreetingAndAWelcomeThatCannotBeChangedEither) {
-  constexpr size_t kAll =
-      sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting) + sizeof(Verdict) + sizeof(Welcome);
+  constexpr size_t kAll = sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting) +
+                          sizeof(Verdict) + sizeof(Welcome) + 2 * sizeof(Features);
   for (size_t position = 0; position <= kAll; ++position) {
     Talk talk(false, false, kOwnFeatures);
     talk.client.greet({.last = {kToken, 3}, .stripe = 2});
@@ -120,41 +122,56 @@ TEST(Handshake, CarriesAGreetingAndAWelcomeThatCannotBeChangedEither) {
   }
 }
 
-TEST(Handshake, ALinkHasWhatBothSidesOffer) {
-  Talk talk(false, false, {0x8006});
-  talk.client.greet({}, {0x8003});
-  talk.run();
-  ASSERT_TRUE(talk.opened());
-  EXPECT_EQ(talk.client.features(), Features{0x8002});
-  EXPECT_EQ(talk.device.features(), Features{0x8002});
+TEST(Handshake, ALinkHasWhatBothSidesOfferAndFrom16OnOnlyIfBothAreWide) {
+  constexpr uint64_t kLast = uint64_t{1} << 63;
+  for (const bool client_is_wide : {false, true}) {
+    for (const bool device_is_wide : {false, true}) {
+      const auto offer = [](uint64_t bits, bool is_wide) {
+        const Features features{bits | kRequiredFeatures.bits};
+        return is_wide ? features.with(Feature::kWide) : features;
+      };
+      Talk talk(false, false, offer(kLast | 0x30000, device_is_wide));
+      talk.client.greet({}, offer(kLast | 0x60000, client_is_wide));
+      talk.run();
+      ASSERT_TRUE(talk.opened());
+      const Features both = client_is_wide && device_is_wide ? offer(kLast | 0x20000, true) : offer(0, false);
+      EXPECT_EQ(talk.client.features(), both);
+      EXPECT_EQ(talk.device.features(), both);
+      EXPECT_EQ(talk.admitted_with, both);
+    }
+  }
 }
 
 TEST(Handshake, TheRandomBytesOfANonceAreNoOffer) {
-  Key nonce = filled(0xff);
-  std::ranges::copy(kGreets, nonce.begin());
-  ClientHandshake client({kWorker, key_of(filled(1), kWorker)}, false, nonce);
-  DeviceHandshake device(filled(1), false, filled(3), {0xffff});
-  feed(device, feed(client, feed(device, client.hello())));
-  feed(client, device.conclude(kWelcome));
-  ASSERT_EQ(client.outcome().status, Status::kOk);
-  EXPECT_EQ(client.features(), Features());
-  EXPECT_EQ(device.features(), Features());
-}
-
-TEST(Handshake, APeerThatIsTooOldToGreetIsRefused) {
   ClientHandshake client({kWorker, filled(1)}, false);
-  EXPECT_EQ(feed(client, bytes_of(Challenge{.terms = {filled(3)}})), Bytes());
+  EXPECT_EQ(feed(client, bytes_of(Challenge{.terms = {filled(0xff)}})), Bytes());
   EXPECT_EQ(client.outcome().status, Status::kBadVersion);
 
   DeviceHandshake device(filled(1), false);
   ClientHandshake hearer({}, false);
-  feed(hearer, feed(device, bytes_of(Hello{.terms = {filled(2)}, .identity = kWorker})));
+  feed(hearer, feed(device, bytes_of(Hello{.terms = {filled(0xff)}, .identity = kWorker})));
   EXPECT_TRUE(device.failed());
   EXPECT_EQ(hearer.outcome().status, Status::kBadVersion);
 }
 
+TEST(Handshake, APeerThatLacksARequiredFeatureIsRefused) {
+  for (uint8_t bit = 0; bit < 64; ++bit) {
+    const Features offer = kOwnFeatures.without(Feature{bit});
+    const Status expected = kRequiredFeatures.has(Feature{bit}) ? Status::kBadVersion : Status::kOk;
+    Talk old_device(false, false, offer);
+    old_device.run();
+    EXPECT_EQ(old_device.client.outcome().status, expected) << +bit;
+
+    Talk old_client(false, false, kOwnFeatures);
+    old_client.client.greet({}, offer);
+    old_client.run();
+    EXPECT_EQ(old_client.client.outcome().status, expected) << +bit;
+    EXPECT_EQ(old_client.device.outcome().status, expected) << +bit;
+  }
+}
+
 TEST(Handshake, ARecordingProvesNothingToEitherSide) {
-  Talk recorded(false, false);
+  Talk recorded(false, false, kOwnFeatures);
   recorded.run();
   DeviceHandshake device(filled(1), false);
   feed(device, recorded.messages[0]);
@@ -193,7 +210,9 @@ TEST(Handshake, AClientThatHearsItselfDoesNotBlameItsKey) {
 }
 
 TEST(Handshake, MatchesTheSample) {
-  Talk talk(true, false);
+  constexpr Features kOffer = kRequiredFeatures.with(Feature::kWide);
+  Talk talk(true, false, kOffer);
+  talk.client.greet({}, kOffer);
   talk.run();
   Cipher to_device = *talk.client.cipher();
   Cipher to_client = *talk.device.cipher();
@@ -219,8 +238,8 @@ TEST(Handshake, MatchesTheSample) {
 
 TEST(Handshake, GcmIsUsedOnlyIfBothSidesOfferIt) {
   for (const unsigned offers : {0, 1, 2, 3}) {
-    Talk talk(true, true, (offers & 1) != 0 ? kOwnFeatures : Features());
-    talk.client.greet({}, (offers & 2) != 0 ? kOwnFeatures : Features());
+    Talk talk(true, true, (offers & 1) != 0 ? kOwnFeatures : kRequiredFeatures);
+    talk.client.greet({}, (offers & 2) != 0 ? kOwnFeatures : kRequiredFeatures);
     talk.run();
     EXPECT_EQ(talk.client.features().has(Feature::kGcm), offers == 3 && has_quick_gcm());
     Cipher to_device = *talk.client.cipher();

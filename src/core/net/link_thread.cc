@@ -24,7 +24,7 @@ LinkThread::LinkThread(std::shared_ptr<Conversation> conversation, SpareCores& c
       pipe_(conversation_->pipe()),
       cores_(cores),
       on_news_(std::move(on_news)) {
-  const SignalsHeldOff held_off;  // the program's signals are for its own threads
+  const SignalsHeldOff held_off(SIGBUS);  // the program's signals are for its own threads
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "tenure-link");
     try {

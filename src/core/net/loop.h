@@ -42,6 +42,11 @@ class Loop : public Runtime {
   // differently (an earlier timer, a reply to poll for, output left over), wakes it.
   void flush();
 
+  // For a thread that watches the loop and leaves others free to turn it. After a flush, this returns a time.
+  // Until then, or the next turn or flush, the loop needs a turn only if `descriptor` is readable.
+  Instant doze();
+  int descriptor() const;
+
   // From a callback: a caller has its answer, so this turn ends soon, and leaves its timers to the next.
   void hurry();
 

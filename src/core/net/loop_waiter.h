@@ -44,6 +44,7 @@ class LoopWaiter {
   Instant spin_until_{};
   Instant sockets_seen_{};
   unsigned misses_ = 0;  // waits since a spin last found anything
+  unsigned hits_ = 0;    // spins in a row that did
   alignas(64) std::atomic<bool> replies_are_quick_ = true;
   alignas(64) std::atomic<bool> woken_ = false;
   std::atomic<bool> asleep_ = false;

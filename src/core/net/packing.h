@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "core/net/pipe.h"
-#include "core/protocol/features.h"
 #include "core/protocol/wire.h"
 
 namespace tenure::net {
@@ -17,9 +16,7 @@ inline constexpr size_t kMostPackedRequest = sizeof(kChainPrefix) + kMaxBatch * 
 inline constexpr size_t kMostPackedReply = 2 << 20;
 
 // A link that is not encrypted stays within one machine, where bytes cost less to send than to pack.
-inline bool packs(const Pipe& pipe, Features features) {
-  return pipe.encrypted() && features.has(Feature::kPackedFrames);
-}
+inline bool packs(const Pipe& pipe) { return pipe.encrypted(); }
 
 // Nothing, if the payload should go as it is.
 std::optional<Bytes> pack_cases(ByteView plain);

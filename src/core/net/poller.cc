@@ -15,9 +15,11 @@ Poller::Entry::Entry(Poller& poller, int fd, uint32_t events, Callback callback)
   checked(control(EPOLL_CTL_ADD), "cannot watch a descriptor");
   if (poller_.entries_.size() <= static_cast<size_t>(fd_)) poller_.entries_.resize(fd_ + 1);
   poller_.entries_[fd_] = this;
+  ++poller_.watched_;
 }
 
 Poller::Entry::~Entry() {
+  --poller_.watched_;
   if (poller_.entries_[fd_] != this) return;
   poller_.entries_[fd_] = nullptr;
   // A forked child shares its parent's epoll set.
@@ -37,7 +39,6 @@ Poller::Poller()
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll set")),
       bell_(make_eventfd()),
       timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "cannot make a timer")),
-      events_(16),
       bell_entry_(*this, bell_.get(), EPOLLIN,
                   [this](uint32_t /*events*/) {
                     eventfd_t count = 0;
@@ -65,21 +66,30 @@ bool Poller::wait_until(Instant deadline, Instant now) {
   return gather(-1);
 }
 
+bool Poller::nap_until(Instant deadline, Instant now) {
+  if (gather(0) || deadline <= now) return ready_ > 0;
+  armed_for_ = deadline;
+  arm(deadline - now);
+  std::array<pollfd, 2> own{{{.fd = bell_.get(), .events = POLLIN}, {.fd = timer_.get(), .events = POLLIN}}};
+  poll(own.data(), own.size(), -1);
+  return gather(0);
+}
+
+void Poller::disarm() {
+  if (std::exchange(armed_for_, Instant::max()) != Instant::max()) arm(0s);
+}
+
 void Poller::arm(Duration delay) {
   const itimerspec once{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
   checked(timerfd_settime(timer_.get(), 0, &once, nullptr), "cannot set a timer");
 }
 
 bool Poller::gather(int milliseconds) {
-  for (;; milliseconds = 0) {
-    const int count =
-        epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), milliseconds);
-    if (count < 0 && errno != EINTR) throw_errno("cannot wait for events");
-    ready_ = std::max(count, 0);
-    if (ready_ < events_.size()) return ready_ > 0;
-    events_.resize(2 * events_.size());
-    armed_for_ = {};  // its event may have been among those, and will not come again
-  }
+  if (const size_t watched = watched_; events_.size() < watched) events_.resize(2 * watched);
+  const int count = epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), milliseconds);
+  if (count < 0 && errno != EINTR) throw_errno("cannot wait for events");
+  ready_ = std::max(count, 0);
+  return ready_ > 0;
 }
 
 void Poller::dispatch() {

@@ -1,5 +1,5 @@
-// epoll, level-triggered, with entries that may be destroyed at any time: inside a callback, or between
-// wait() and dispatch().
+// epoll, with entries that may be destroyed at any time: inside a callback, or between wait() and dispatch().
+// If any entry is edge-triggered, each wait needs its dispatch.
 #pragma once
 
 #include <sys/epoll.h>
@@ -44,6 +44,10 @@ class Poller {
   // Returns whether anything is ready, its own timer included.
   bool wait(Duration timeout);
   bool wait_until(Instant deadline, Instant now);
+  // The same, but once it sleeps only wake() ends it early. So a sender has nobody to wake.
+  bool nap_until(Instant deadline, Instant now);
+  // The last wait's deadline no longer makes `descriptor` readable.
+  void disarm();
   // Runs the callbacks for the last wait, which saw every entry that was ready.
   void dispatch();
 
@@ -65,6 +69,7 @@ class Poller {
   std::atomic<bool> woken_ = false;
   std::vector<Entry*> entries_;  // by descriptor
   uint32_t serials_ = 0;
+  std::atomic<size_t> watched_ = 0;
   std::vector<epoll_event> events_;
   size_t ready_ = 0;
   Entry bell_entry_;

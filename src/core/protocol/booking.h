@@ -1,6 +1,5 @@
 // What a worker tells a device of its long reads and writes, and the answer. Only the device sees every
-// worker's line, so only it can refuse what they ask for together. Only a link with Feature::kBookings has
-// it.
+// worker's line, so only it can refuse what they ask for together.
 #pragma once
 
 #include <array>

@@ -48,10 +48,10 @@ using HintBucket = std::array<CacheHint, 16>;
 // A device has a bucket for each block, but at least so many, since a small pool has small values.
 inline constexpr uint64_t kLeastHintBuckets = 1 << 16;
 
-// A part of the hash of each key in a shared namespace, so raising it clears the namespace. It never falls.
-// 0: this device has not been told.
+// Releases up to 0.5.1 hashed it into each key of a shared namespace, and raised it to clear that. It never
+// falls. 0: this device has not been told, or they never used the namespace.
 enum class ClearEpoch : uint64_t {};
-// Centuries from now. Devices refuse a higher one, which might leave no room for a clear.
+// Centuries from now. Devices refuse a higher one, which no release has made.
 inline constexpr ClearEpoch kLastClearEpoch{uint64_t{3} << 62};
 inline constexpr uint64_t kClearEpochs = 1 << 20;  // namespaces that hash alike share one
 

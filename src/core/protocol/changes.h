@@ -1,7 +1,6 @@
 // A manager's poll of the heads, which brings only the records that have changed since its last.
 //
-// It stands for a load of the control area's front and of every head's record, and is logged as that. Only a
-// link with Feature::kManyDevices has it.
+// It stands for a load of the control area's front and of every head's record, and is logged as that.
 #pragma once
 
 #include <bitset>

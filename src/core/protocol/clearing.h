@@ -1,12 +1,13 @@
-// The place on a device that is being emptied for one contiguous claim or extent. The summaries hide its free
+// A place on a device that is being emptied for one contiguous claim or extent. The summaries hide its free
 // blocks, until all are free and that party looks. It lapses by itself, and bears on no safety.
 #pragma once
 
 #include "core/protocol/layout.h"
+#include "core/protocol/wire.h"
 
 namespace tenure {
 
-// Managers CAS it, as ControlHeader::clearing. All zeros is none.
+// Managers CAS it. All zeros is none.
 struct Clearing {
   using Party = uint16_t;
   static constexpr Party party_of(Head head, Slot slot) { return Layout::slot_index(head, slot); }
@@ -24,6 +25,9 @@ struct Clearing {
     return groups > 0 && ((tick_of(now) + 1 - renewed) & kTickMask) <= kLife;
   }
   constexpr bool has(uint32_t group) const { return group >= first_group && group - first_group < groups; }
+  constexpr bool overlaps(uint32_t first, uint32_t count) const {
+    return has(first) || (first_group >= first && first_group - first < count);
+  }
   constexpr Block first() const { return Block{} + BlockCount{first_group} * kGroup; }
   constexpr BlockCount blocks() const { return BlockCount{groups} * kGroup; }
   constexpr BlockCount blocks_within(const Layout& layout) const {
@@ -38,8 +42,21 @@ struct Clearing {
 
 static_assert(sizeof(Clearing) == sizeof(uint64_t) && kMaxPoolBlocks / Clearing::kGroup <= 1 << 21);
 
-constexpr Address clearing_at(const Layout& layout) {
-  return layout.header.start + offsetof(ControlHeader, clearing);
+inline constexpr size_t kClearings = 16;  // on each device
+using Clearings = std::array<Clearing, kClearings>;
+
+// The first is in the header. Only a device with Feature::kClearings has these others.
+constexpr Region<Clearing> more_clearings(const Layout& layout) {
+  return {layout.later_devices.end(), kClearings - 1};
+}
+constexpr Address clearing_at(const Layout& layout, size_t index) {
+  return index == 0 ? layout.header.start + offsetof(ControlHeader, clearing)
+                    : more_clearings(layout).at(index - 1);
+}
+// A load of these gives Clearings.
+constexpr std::array<Range, 2> clearing_ranges(const Layout& layout) {
+  return {{{clearing_at(layout, 0), sizeof(Clearing)},
+           {clearing_at(layout, 1), sizeof(Clearings) - sizeof(Clearing)}}};
 }
 
 }  // namespace tenure

@@ -49,7 +49,6 @@ struct Greeting {
   uint64_t counts_answers : 1 = 0;
   uint64_t claims_answers : kAnswerBits = 0;
   uint64_t bulk_answers : kAnswerBits = 0;
-  // The rest is sent only with Feature::kStripes.
   uint64_t stripe = 0;  // not 0: this link joins the one that `last` names
   std::array<StripeCounts, kMaxStripes> stripes{};
 

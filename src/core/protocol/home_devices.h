@@ -11,7 +11,8 @@ namespace tenure {
 
 inline constexpr size_t kHomeDevices = 4;  // or more, if the hosts are too few to use every device
 
-// Of the `serving` devices. Consecutive heads load them evenly.
+// Of the `serving` devices. Consecutive heads load them evenly. The first is by the head's number, and the
+// others by a hash.
 std::vector<size_t> home_devices(Head head, uint32_t hosts, std::bitset<kMaxDevices> serving);
 
 }  // namespace tenure

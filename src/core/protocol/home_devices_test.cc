@@ -38,6 +38,21 @@ TEST(HomeDevices, OfOneDevicesHostsLieAllOverThePool) {
   EXPECT_GT(others.size(), 32);
 }
 
+TEST(HomeDevices, OfFewHostsLieWithinAnyRegularQuarterOfThePool) {
+  for (const size_t devices : {16, 32, 64}) {
+    for (size_t run = 1; run <= devices / 4; run *= 2) {
+      size_t trapped = 0;
+      for (Head head{}; raw(head) < 64; head = head + 1) {
+        std::array<size_t, 4> in_quarter{};
+        for (const size_t home : home_devices(head, 64, first(devices))) ++in_quarter[home / run % 4];
+        trapped += std::ranges::max(in_quarter) == kHomeDevices ? 1 : 0;
+      }
+      // Chance puts a sixty-fourth of them in one of the four.
+      EXPECT_LE(trapped, 4) << devices << " devices, in runs of " << run;
+    }
+  }
+}
+
 TEST(HomeDevices, AreNeverRemovedOnes) {
   EXPECT_EQ(home_devices(Head{1}, 8, 0b10110100), (std::vector<size_t>{4, 5, 7, 2}));
   EXPECT_TRUE(home_devices(Head{1}, 8, 0).empty());

@@ -20,12 +20,11 @@ struct Request {
   uint8_t cleared = 0;       // 1 for kDefragment, if the place is a Clearing
   uint8_t of_a_drain = 0;    // 1 for kRange, if it holds only while the device drains
   uint8_t of_a_release = 0;  // 1 for any other kRange. A command of 0.5.0 sets neither
-  // For kAmount, unless a command of 0.3.0 made it: the same in each device's copy. The copies are one
-  // request, which goes by kept_in_all(), since a worker may give back blocks of any device.
+  // For kAmount: the same in each device's copy. The copies are one request, which goes by kept_in_all(),
+  // since a worker may give back blocks of any device.
   uint32_t order = 0;
   Tag tag;
-  // For kAmount: what each slot may go on holding here. For kDefragment: not 0 for a slot that is not
-  // asked.
+  // For kDefragment: not 0 for a slot that is not asked.
   std::array<uint32_t, kMaxSlots> keep{};
   DeviceTime written{};  // equal to `until` once the rest is stored
 

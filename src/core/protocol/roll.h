@@ -21,8 +21,11 @@ using ManagerSet = std::bitset<kMaxManagers>;
 // A hash of a server's address. It is odd.
 enum class ServerName : uint32_t {};
 constexpr ServerName server_name_from(uint64_t hash) { return ServerName{static_cast<uint32_t>(hash) | 1}; }
-// Of a device's `server` setting. A first server names itself under the counter 1.
-constexpr bool is_of_a_move(Setting server) { return server.counter() > 1; }
+// A device's `server` setting, once it names another. Only the author rises, so no counter need be reserved.
+constexpr Setting renamed(Setting server, ServerName name) {
+  const Setting same(std::max(server.counter(), 1U), server.author(), raw(name));
+  return std::bit_cast<Setting>(same.bits() + Setting(0, 1, 0).bits());
+}
 
 // What a device's own cluster.toml says now. The device writes it. One of 0.5.0 leaves it blank.
 struct DeviceFile {

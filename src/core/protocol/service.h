@@ -1,6 +1,6 @@
 // A device's service: what an operator needs from its machine that is not in its memory.
 //
-// Requests travel on a connection of Purpose::kService. But for kMoves, they touch no block and no record,
+// Requests travel on a connection of Purpose::kService. They touch no block and no record,
 // are not logged, and no promise depends on them. The service forgets its notices and questions when it
 // restarts.
 #pragma once
@@ -25,7 +25,7 @@ enum class ServiceCall : uint8_t {
   kAsk,
   kQuestions,  // an agent: nothing -> the ids of the questions that await its answer
   kAnswer,     // an agent: `id`, `offset`, the answer's `length`, then its next bytes -> nothing
-  kMoves,      // an agent: the MoveNews of this device, if it has any -> that of each device that was moved
+  // Agents of 0.5.1 send 7, and take its refusal for no news.
 };
 
 struct ServiceRequest {
@@ -37,26 +37,22 @@ struct ServiceRequest {
   std::array<uint8_t, 5> zero{};
 };
 
-// A question's id says what it is about.
-enum class AgentTopic : uint8_t { kHoldings, kTotals };
+// A question's id says what it is about. A clear's has the 40 bits of its shared namespace's hash.
+enum class AgentTopic : uint8_t { kHoldings, kTotals, kNamespaces, kClear };
 inline constexpr uint64_t kTotalsPrefix = 0x544f544c;  // "TOTL"
-constexpr uint64_t question_id(AgentTopic topic, uint64_t random) {
+// So an agent of 0.5.1 answers with its totals, and does not have its workers list their blocks.
+inline constexpr uint64_t kNamespacesPrefix = kTotalsPrefix << 16 | 0x4e53;
+inline constexpr uint64_t kClearPrefix = 'C';
+constexpr uint64_t question_id(AgentTopic topic, uint64_t random, uint64_t subject = 0) {
+  if (topic == AgentTopic::kClear) return kClearPrefix << 56 | subject << 24 >> 8 | random >> 48;
+  if (topic == AgentTopic::kNamespaces) return kNamespacesPrefix << 16 | random >> 48;
   return topic == AgentTopic::kTotals ? kTotalsPrefix << 32 | random >> 32 : random | uint64_t{1} << 63;
 }
 constexpr AgentTopic topic_of(uint64_t id) {
+  if (id >> 56 == kClearPrefix) return AgentTopic::kClear;
+  if (id >> 16 == kNamespacesPrefix) return AgentTopic::kNamespaces;
   return id >> 32 == kTotalsPrefix ? AgentTopic::kTotals : AgentTopic::kHoldings;
 }
-
-// A device's `server` setting, sealed with the root key, so that a host can carry it but not make it up.
-struct MoveNews {
-  using Seal = std::array<unsigned char, 16>;
-
-  uint64_t device = 0;
-  uint64_t founded = 0;
-  Setting server;
-  Seal seal{};
-  bool operator==(const MoveNews&) const = default;
-};
 
 struct LogPiece {
   uint64_t file = 0;  // differs once the log has been replaced

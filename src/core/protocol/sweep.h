@@ -1,7 +1,7 @@
 // One step of a sweep, in one small request, much as a CXL device carries out a forced removal.
 //
 // It stands for a load of a stale list and the CASes that would free the listed words. Those are the caller's
-// own: the guard judges and logs each as if it had been sent. Only a link with Feature::kSweep has it.
+// own: the guard judges and logs each as if it had been sent.
 #pragma once
 
 #include "core/protocol/layout.h"

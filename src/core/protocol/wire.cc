@@ -31,7 +31,9 @@ constexpr auto kStatuses = std::to_array<Wording>({
      "the device waits for the policy from the managers; start every manager, and see `tenure health`"},
     {"replaced", "a newer connection took this one's place"},
     {"bad-key", "the key is wrong or revoked; install this machine's current key"},
-    {"bad-version", "the two sides speak different protocol versions; upgrade the older one"},
+    {"bad-version",
+     "the two sides are of releases too far apart; upgrade the older one, to 0.5.1 first if it is older than "
+     "that"},
     {"wrong-device", "the device came back with other memory"},
     {"broken", "the device does not answer; see `tenure status`"},
     {"rung", "the device has news"},
@@ -46,7 +48,9 @@ constexpr auto kStatuses = std::to_array<Wording>({
      "the device has restarted, and waits for this host's agent; is `tenure agent` running?"},
     {"unnamed",
      "the server at that address is not the one that the pool has for this device; correct the address in "
-     "cluster.toml, or put this server into use with `tenure device move`"},
+     "cluster.toml. A server with other memory joins as a new device, by `tenure device add`, and `tenure "
+     "device "
+     "remove` takes out the old one"},
 });
 
 constexpr auto kCauses = std::to_array<Wording>({

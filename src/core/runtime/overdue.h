@@ -23,8 +23,8 @@ class OverdueDetector final : private Runtime::Alarm {
 
   // A request is waiting for its reply. Further calls change nothing until `stop`.
   void expect();
-  // The device has sent a reply.
-  void hear();
+  // The device has sent a reply, to a request that spent that long in its queue.
+  void hear(Duration queued = {});
   // The link has broken, so the present wait says nothing about how slow it is.
   void disregard() { measures_ = false; }
   // No request is waiting any more.
@@ -33,6 +33,7 @@ class OverdueDetector final : private Runtime::Alarm {
   bool overdue() const { return state_ == State::kOverdue; }
   Instant heard_at() const { return since_; }  // valid while a reply is being handled
   std::optional<Duration> longest() const;     // of about the last second's waits, if there were any
+  Duration queue_time() const;                 // the longest of the same
   Duration present() const { return state_ == State::kIdle ? Duration() : runtime_.now() - since_; }
   Duration lasting() const { return std::min(longest_[1], longest_[2]); }  // one long wait is chance
   // However slow the device itself has been, a longer wait than this is overdue.
@@ -51,6 +52,7 @@ class OverdueDetector final : private Runtime::Alarm {
   State state_ = State::kIdle;
   Instant since_;                      // when the wait for the next reply began
   std::array<Duration, 3> longest_{};  // the longest waits of this period and of the two before
+  std::array<Duration, 3> queued_{};   // and their longest queue times
   Instant period_ends_;
   bool measures_ = true;  // the present wait
 };

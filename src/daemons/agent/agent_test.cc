@@ -10,6 +10,7 @@
 #include "control/pool/policy.h"
 #include "control/pool/read.h"
 #include "control/pool/testing.h"
+#include "core/protocol/home_devices.h"
 #include "core/runtime/every.h"
 #include "daemons/agent/run_folder.h"
 
@@ -803,12 +804,16 @@ TEST(RunFolder, ReadsTheSampleOnlyForItsOwnBootAndHead) {
   EXPECT_THROW(parse_state(newer.dump(), Head{3}, boot), std::runtime_error);
 }
 
-// Head 0's homes are the even devices.
 class RestingAgent : public testing::Test {
  protected:
   RestingAgent() {
     host.agent->extend(pool.sites, 8);
     host.join(1);
+  }
+  static size_t first_but(const std::vector<size_t>& devices) {
+    size_t device = 0;
+    while (std::ranges::count(devices, device) > 0) ++device;
+    return device;
   }
   control::TestPool& with_devices() {
     while (pool.rigs.size() < 8) pool.add(64);
@@ -832,27 +837,29 @@ class RestingAgent : public testing::Test {
 
   control::TestPool pool;
   Host host{with_devices()};
-  device::Rig& far = pool.rigs[1];
+  const std::vector<size_t> homes = home_devices(Head{}, 8, 0xff);
+  const size_t away = first_but(homes);
+  device::Rig& far = pool.rigs[away];
 };
 
 TEST_F(RestingAgent, RestsAwayFromHomeOnceEveryManagerAllowsForThat) {
   let_managers_answer(1);
-  EXPECT_EQ(beats_in_10_seconds(1), 40);
+  EXPECT_EQ(beats_in_10_seconds(away), 40);
   let_managers_answer(2);
-  EXPECT_EQ(beats_in_10_seconds(1), 5);
-  EXPECT_EQ(beats_in_10_seconds(2), 40);
+  EXPECT_EQ(beats_in_10_seconds(away), 5);
+  EXPECT_EQ(beats_in_10_seconds(homes[1]), 40);
   EXPECT_EQ(host.agent->standings(), std::vector(8, Status::kOk));
 }
 
 TEST_F(RestingAgent, BeatsForAsLongAsItsHostHoldsABlock) {
   let_managers_answer(2);
-  const device::Client worker = far.connect(host.ticket(1, 1).credential.value().identity);
+  const device::Client worker = far.connect(host.ticket(1, away).credential.value().identity);
   ASSERT_EQ(far.claim(worker, 0), Status::kOk);
   pool.pass(2100ms);
-  EXPECT_EQ(beats_in_10_seconds(1), 40);
+  EXPECT_EQ(beats_in_10_seconds(away), 40);
   far.release(worker, 0);
   pool.pass(3s);
-  EXPECT_EQ(beats_in_10_seconds(1), 5);
+  EXPECT_EQ(beats_in_10_seconds(away), 5);
 }
 
 TEST_F(RestingAgent, SweepsWhenTheManagersStop) {
@@ -877,7 +884,7 @@ TEST_F(RestingAgent, PassesOnANewCapacity) {
   far.device->set_memory_budget(24 * kBlockBytes, false);
   far.device->tend_capacity(device::kStart);
   pool.pass(3s);
-  EXPECT_EQ(host.ticket(1, 1).unbacked, 40);
+  EXPECT_EQ(host.ticket(1, away).unbacked, 40);
 }
 
 TEST_F(RestingAgent, SavesAJoinOnceForAllDevices) {

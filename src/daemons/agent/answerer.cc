@@ -25,8 +25,8 @@ Task<> Answerer::answer_all(DeviceIndex device) {
   for (size_t index = 0; index < ids.payload.size() / sizeof(uint64_t); ++index) {
     const auto id = read_as<uint64_t>(ids.payload, index);
     std::string& answer = answers[topic_of(id)];
-    if (answer.empty()) {
-      Task<std::string> asking = ask_(topic_of(id));
+    if (answer.empty() || topic_of(id) == AgentTopic::kClear) {
+      Task<std::string> asking = ask_(id);
       answer = co_await asking;
     }
     co_await send(device, id, bytes_of_all(answer));

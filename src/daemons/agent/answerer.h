@@ -9,8 +9,8 @@ namespace tenure::agent {
 
 class Answerer {
  public:
-  // `ask` asks the host's workers, and gives the answer's text.
-  Answerer(control::ServiceLinks& links, std::function<Task<std::string>(AgentTopic)> ask)
+  // `ask` gives the text of the answer to the question with that id.
+  Answerer(control::ServiceLinks& links, std::function<Task<std::string>(uint64_t)> ask)
       : links_(links), ask_(std::move(ask)) {}
 
   // The device has rung, so it may have questions. A ring that this misses is repeated.
@@ -21,7 +21,7 @@ class Answerer {
   Task<> send(DeviceIndex device, uint64_t id, ByteView answer);
 
   control::ServiceLinks& links_;
-  const std::function<Task<std::string>(AgentTopic)> ask_;
+  const std::function<Task<std::string>(uint64_t)> ask_;
   std::map<DeviceIndex, Task<>> tasks_;
 };
 

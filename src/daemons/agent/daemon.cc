@@ -9,6 +9,7 @@
 #include "control/pool/config_watch.h"
 #include "core/config/keeper_file.h"
 #include "core/net/off_loop.h"
+#include "daemons/agent/namespaces.h"
 
 namespace tenure::agent {
 namespace {
@@ -69,9 +70,9 @@ std::string host_name() {
   return name.data();
 }
 
-// Devices refuse such a library, and it would tell its program that they do not answer.
-bool hides_refusals(std::string_view version) {
-  return version.starts_with("0.1.") || version.starts_with("0.2.");
+// Devices refuse such a library too, but it would go on trying, and the oldest would not say why.
+bool is_too_old(const std::string& version) {
+  return version.starts_with("0.") && strverscmp(version.c_str(), "0.5.1") < 0;
 }
 
 }  // namespace
@@ -89,13 +90,13 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
           options.devices),
       agent_(loop, std::move(options), *this, folder_.load()),
       answerer_(services_,
-                [this](AgentTopic topic) {
-                  return topic == AgentTopic::kTotals ? list_totals() : list_holdings();
+                [this](uint64_t id) {
+                  if (topic_of(id) == AgentTopic::kHoldings) return list_holdings();
+                  return topic_of(id) == AgentTopic::kTotals ? list_totals() : answer_for_cache(id);
                 }),
       notices_(
           services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); },
           config.hosts.size()),
-      courier_(services_, config.hosts.size()),
       tending_(tend().in_background()),
       watching_cache_(watch_cache().in_background()),
       ringing_(pass_on_rings().in_background()) {
@@ -194,10 +195,7 @@ Daemon::Peer* Daemon::peer_of(Use use) {
 
 void Daemon::grant(Use use, const Grant& grant) {
   const Peer* peer = peer_of(use);
-  if (peer == nullptr) return;
-  // A library that cannot use so many devices is told so when it joins again.
-  if (grant.devices.size() > peer->most_devices || !post(peer->socket, "grant", encode_grant(grant)))
-    hang_up(peer->socket);
+  if (peer != nullptr && !post(peer->socket, "grant", encode_grant(grant))) hang_up(peer->socket);
 }
 
 // A worker of any version answers a question, whatever its topic.
@@ -309,11 +307,10 @@ void Daemon::deliver(Peer& peer, Letter letter) {
 
 void Daemon::handle(Peer& peer, Letter& letter) {
   Json& fields = letter.fields;
-  peer.most_devices = fields.value("most_devices", peer.most_devices);
   if (letter.version > kMessageVersion) {
     refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
-  } else if (letter.type == "join" && hides_refusals(fields.value("version", ""))) {
-    refuse(peer.socket, "this library is older than 0.4.0; upgrade it", true);
+  } else if (letter.type == "join" && is_too_old(fields.value("version", ""))) {
+    refuse(peer.socket, "this library is older than 0.5.1; upgrade it", true);
   } else if (letter.type == "join" && fields.value("head", head_) != head_) {
     if (fields.value("name", "") == kCacheKeeperName && uses_cache())
       end_cache_at(socket_, "it is another head's, and in the way of this one's");
@@ -321,11 +318,6 @@ void Daemon::handle(Peer& peer, Letter& letter) {
            fmt::format(
                "the agent at {} is now that of head {}; start this worker's own there, or restart the worker",
                socket_.string(), raw(head_)),
-           true);
-  } else if (letter.type == "join" && agent_.sites().size() > peer.most_devices) {
-    refuse(peer.socket,
-           fmt::format("the pool has {} devices, and this library can use {} at most; upgrade the library",
-                       agent_.sites().size(), peer.most_devices),
            true);
   } else if (letter.type == "join" && !peer.joined) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
@@ -452,10 +444,28 @@ Task<Json> Daemon::ask_workers(std::string topic) {
 }
 
 Task<std::string> Daemon::list_totals() {
+  const Instant asked = loop_.now();
   Task<Json> asking = ask_workers("metrics");
   Json all = co_await asking;
   all.erase("workers");
+  // The others have answered at once, however long a paused worker has held this up.
+  all["totals"]["age_ns"] = (loop_.now() - asked).count();
   co_return dump(all);
+}
+
+Task<std::string> Daemon::answer_for_cache(uint64_t question) {
+  const auto is_keeper = [](const auto& entry) { return entry.second.name == kCacheKeeperName; };
+  auto work = [question, socket = socket_,
+               has_keeper = std::ranges::any_of(agent_.state().members, is_keeper)] {
+    const bool clears = topic_of(question) == AgentTopic::kClear;
+    return dump(clears ? clear_namespace(socket, question << 8) : list_namespaces(socket, has_keeper));
+  };
+  Task<std::string> working = net::off_loop(loop_, std::move(work));
+  try {
+    co_return co_await working;
+  } catch (const std::runtime_error& error) {
+    co_return dump({{"failure", fmt::format("its agent cannot read the cache: {}", error.what())}});
+  }
 }
 
 Task<std::string> Daemon::list_holdings() {

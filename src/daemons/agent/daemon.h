@@ -11,7 +11,6 @@
 #include "daemons/agent/answerer.h"
 #include "daemons/agent/cache_watch.h"
 #include "daemons/agent/keeper_starter.h"
-#include "daemons/agent/move_courier.h"
 #include "daemons/agent/pacemaker.h"
 #include "daemons/agent/run_folder.h"
 
@@ -44,7 +43,6 @@ class Daemon : private AgentEnvironment {
     Use use{};
     bool joined = false;
     bool watches_siblings = false;
-    size_t most_devices = kFirstDevices;                      // that its library can use
     std::map<uint64_t, std::function<void(Json)>> questions;  // that it has not answered, by id
     Task<> reading;                                           // of a large message
     Task<> query;                                             // its own
@@ -78,6 +76,7 @@ class Daemon : private AgentEnvironment {
   void drop_unused_lock(const Peer& peer);
   Task<std::string> list_holdings();
   Task<std::string> list_totals();
+  Task<std::string> answer_for_cache(uint64_t question);
   Task<> answer(Peer& peer, std::string topic);
   Peer* peer_of(Use use);
 
@@ -103,7 +102,6 @@ class Daemon : private AgentEnvironment {
   Activity activity_{agent_.state()};
   Answerer answerer_;
   control::NoticeSender notices_;
-  MoveCourier courier_;
   bool restore_failed_ = false;
   Pacemaker pacemaker_;
   Task<> tending_;

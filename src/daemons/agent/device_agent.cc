@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kLongestRetry = 100ms;
+constexpr Duration kWaitPerHost = 5ms;
 // A rival that was seen to beat counts for this long on a device that does not answer. Otherwise each break
 // of that link would let this agent attach elsewhere, only to give way again.
 constexpr Duration kRivalMemory = 30s;
@@ -168,7 +169,7 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
     // Its silence is being counted, so it has no time to go through the device's line twice.
     commands_for(last.device, last.incarnation).connect();
   }
-  for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, kLongestRetry)) {
+  for (Duration pause = kFirstRetry;; pause *= 2) {
     const Look look = co_await try_to_attach(patient, hasty);
     if (look.status == Status::kOk) co_return look;
     if (look.status == Status::kMismatch) {
@@ -177,6 +178,9 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
       // Only a rival keeps an agent fenced, and claiming again would not help its workers.
       set_obstacle(look.status == Status::kFenced ? Status::kHeadTaken : look.status);
     }
+    // After a power loss every host waits here, and their looks would keep the managers from the device.
+    const Duration longest = look.status == Status::kNotReady ? kWaitPerHost * context_.options.hosts : 0s;
+    pause = std::min(pause, std::clamp<Duration>(longest, kLongestRetry, 1s));
     co_await sleep(context_.runtime, pause);
   }
 }

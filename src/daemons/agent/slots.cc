@@ -1,8 +1,5 @@
 #include "daemons/agent/slots.h"
 
-#include "core/config/keeper_file.h"
-#include "core/protocol/drain_report.h"
-
 namespace tenure::agent {
 namespace {
 
@@ -81,7 +78,7 @@ std::vector<Slot> Slots::seat_newcomers(State& next) const {
 // A restore breaks every link, so once on each is enough.
 Task<Status> Slots::testify(DeviceTime start) {
   const uint64_t link = commands_.links_opened();
-  if (link == testified_on_ || !commands_.features().has(Feature::kWitnesses)) co_return Status::kOk;
+  if (link == testified_on_) co_return Status::kOk;
   if (!commands_.is_open()) co_return Status::kBroken;  // the next link may reach a later server
   const Identity& agent = commands_.identity();
   std::vector<Testimony> all;
@@ -141,13 +138,7 @@ Task<Status> Slots::reconcile() {
     if (!may_be_wrong && !opens) continue;
     const SlotLabel label = label_of(member);
     const Address address = layout_.labels.at(Layout::slot_index(head_, slot));
-    // A keeper that joined an earlier agent has its report there.
-    if (!opens && labelled_[raw(slot)] == Use{} && member.name == kCacheKeeperName) {
-      sent.push_back(commands_.store(address, bytes_of(label).first(kDrainReportOffset)));
-      sent.push_back(commands_.store(address + offsetof(SlotLabel, version), bytes_of(label.version)));
-    } else {
-      sent.push_back(commands_.store(address, bytes_of(label)));
-    }
+    sent.push_back(commands_.store(address, bytes_of(label)));
     labelled[raw(slot)] = member.use;
   }
   for (const Slot slot : opening) {

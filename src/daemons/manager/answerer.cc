@@ -97,7 +97,7 @@ std::string Answerer::obstacle(const Copies& copies, const control::Answers& ans
   if (pool != 0 && pool != own_.managers)
     return differs + "; give every manager the same file, and start them all";
   return "it waits for the other managers, and until then answers no device and saves no change; start every "
-         "manager, and upgrade any of 0.4.0";
+         "manager";
 }
 
 // No other disk can correct one that went back.

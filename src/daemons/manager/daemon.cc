@@ -5,10 +5,10 @@
 #include <spdlog/spdlog.h>
 
 #include "control/pool/config_watch.h"
+#include "control/pool/seeds.h"
 #include "control/pool/service_links.h"
 #include "control/pool/summary.h"
 #include "core/config/held_folder.h"
-#include "core/net/loop.h"
 #include "core/net/side_thread.h"
 #include "daemons/manager/manager.h"
 
@@ -201,8 +201,9 @@ class Disk : public ManagerEnvironment {
 class Running {
  public:
   Running(Runtime& runtime, const cluster::Config& config, unsigned index, const ManagersKey& key, Disk& disk,
-          std::optional<control::Policy> caught_up = {})
-      : options_{index,
+          const control::Seeds& seeds, std::optional<control::Policy> caught_up = {})
+      : seeds_(seeds),
+        options_{index,
                  static_cast<unsigned>(config.managers.size()),
                  key,
                  control::sites_of(config),
@@ -213,7 +214,8 @@ class Running {
         notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
           std::string problem = disk.problem();
           if (problem.empty()) problem = manager_.problem();
-          return problem.empty() ? missing_host() : problem;
+          if (problem.empty()) problem = missing_host();
+          return problem.empty() ? denied_member() : problem;
         }) {
     follow(config);
   }
@@ -232,12 +234,12 @@ class Running {
     options_.devices = sites;
     manager_.extend(sites);
     manager_.set_weights(control::Weights(config));
+    manager_.seed(seeds_.of_a_manager(config));
     services_.extend(sites);
     notices_.set_config(config.digest());
     return true;
   }
 
-  void merge(const MemberEdits& edits) { manager_.merge(edits); }
   const Manager& manager() const { return manager_; }
 
  private:
@@ -254,6 +256,18 @@ class Running {
     return "";
   }
 
+  std::string denied_member() const {
+    for (const cluster::HostConfig& host : config_.hosts) {
+      if (!host.ends_membership || !manager_.policy().membership(host.head).admits(host.holder)) continue;
+      return fmt::format(
+          "its cluster.toml has `share_cache = false` for {}, a member of the shared cache; end that with "
+          "`tenure host unshare`, or take the line out of that file",
+          host.name);
+    }
+    return "";
+  }
+
+  const control::Seeds& seeds_;
   cluster::Config config_;
   ManagerOptions options_;
   Manager manager_;
@@ -277,13 +291,13 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   ServersFile servers_file(config.managers[index].state, config.runtime);
   if (servers_file.is_of_another_cluster()) policy_file.forget_servers();  // a copied folder has its own
   Disk disk(loop, std::move(policy_file), std::move(servers_file));
-  std::optional<Running> running(std::in_place, loop, config, index, key, disk);
+  const control::Seeds seeds(config.managers[index].state);
+  std::optional<Running> running(std::in_place, loop, config, index, key, disk, seeds);
   const auto follow = [&](const cluster::Config& now) {
-    if (!running->follow(now)) running.emplace(loop, now, index, key, disk, running->manager().caught_up());
+    if (!running->follow(now))
+      running.emplace(loop, now, index, key, disk, seeds, running->manager().caught_up());
   };
-  const auto merge = [&](const MemberEdits& edits) { running->merge(edits); };
-  const control::ConfigWatch watch(loop, config, follow,
-                                   {config.managers[index].state, merge, /*first_ran=*/0});
+  const control::ConfigWatch watch(loop, config, follow);
   // Each new manager takes the last one's place, so the companion's reference stays good.
   const std::shared_ptr<void> beside =
       companion(loop, running->manager(), [&disk] { return disk.problem(); });

@@ -28,40 +28,47 @@ class FormerMemory : public Quorum {
     pool.pass(5s);
     return spare;
   }
-  control::ChangeOutcome move(const std::optional<std::string>& from) {
-    return run(&control::Operator::move, kFirst, from);
+  // The old one is removed while it is out of reach. Only managers 0 and 1 hear of either from their files.
+  device::Rig& replace() {
+    pool.down[0] = true;
+    device::Rig& added = add_server();
+    for (const unsigned index : {0, 1}) follow_file(index);
+    pool.pass(5s);
+    EXPECT_TRUE(run(&control::Operator::set_duty, kFirst, control::Duty::kRemoved).saved);
+    pool.sites[0].removed = true;
+    for (const unsigned index : {0, 1}) follow_file(index);
+    pool.pass(1s);
+    return added;
   }
 };
 
-TEST_F(FormerMemory, ThatIsNewLetsNoReturningManagerUndoAMoveOrABan) {
+TEST_F(FormerMemory, ThatIsNewLetsNoReturningManagerUndoAReplacementOrABan) {
   ASSERT_TRUE(ban().complete() && unban().complete());
   pool.pass(2s);
   managers[2].reset();
   std::vector<control::Site> sites = pool.sites;
-  device::Rig& spare = start_spare("1");
-  ASSERT_TRUE(move("0").complete());
-  pool.pass(1s);
+  device::Rig& added = replace();
   ASSERT_TRUE(ban().complete());
   wipe(0);
+  pool.down[0] = false;
   pool.pass(3s);
   pool.sites.swap(sites);
   start(2);
-  pool.pass(3s);
+  EXPECT_NE(attach_after(3s), Status::kOk);
   pool.sites.swap(sites);
   follow_file(2);
   pool.pass(3s);
-  EXPECT_EQ(obstacle_in(spare.header()), Status::kOk);
-  EXPECT_TRUE(disks[2].policy.bans(kHead));
+  EXPECT_EQ(obstacle_in(added.header()), Status::kOk);
+  EXPECT_TRUE(disks[2].policy.bans(kHead) && disks[2].policy.removes(0));
 }
 
 TEST_F(FormerMemory, KeepsOutASpareWithItsNameWhetherItAnswersOrNot) {
   const device::Rig& spare = start_spare("0");
-  EXPECT_THROW(move("0"), std::runtime_error);
+  EXPECT_EQ(obstacle_in(spare.header()), Status::kNotReady);
   pool.down[0] = true;
   pool.pass(10s);
-  EXPECT_THROW(move(std::nullopt), std::runtime_error);
   EXPECT_EQ(obstacle_in(spare.header()), Status::kNotReady);
-  EXPECT_THAT(managers[0]->problem(), HasSubstr("former address"));
+  EXPECT_THAT(managers[0]->problem(), testing::AllOf(HasSubstr("former address"), HasSubstr("device add")));
 }
 
 TEST_F(FormerMemory, ThatRestartsWithTheSparesAddressInItsFileKeepsItsName) {
@@ -70,38 +77,28 @@ TEST_F(FormerMemory, ThatRestartsWithTheSparesAddressInItsFileKeepsItsName) {
   EXPECT_EQ(attach_after(2s), Status::kOk);
   const device::Rig& spare = start_spare("1");
   EXPECT_EQ(obstacle_in(spare.header()), Status::kUnnamed);
-  ASSERT_TRUE(move("0").complete());
   restart(rig);
-  EXPECT_EQ(obstacle_in(rig.header()), Status::kUnnamed);
+  pool.pass(5s);
+  EXPECT_EQ(obstacle_in(spare.header()), Status::kUnnamed);
 }
 
 // As one of 0.5.0 may have.
 TEST_F(FormerMemory, ThatServesUnderTheSparesNameKeepsItOut) {
   rig.options.server = control::server_name("1");
   wipe(0);
-  ASSERT_TRUE(move(std::nullopt).complete());
+  ASSERT_TRUE(run(&control::Operator::name_servers, 1).complete());
   ASSERT_EQ(attach_after(2s), Status::kOk);
   const device::Rig& spare = start_spare("1");
   EXPECT_EQ(obstacle_in(spare.header()), Status::kNotReady);
-  EXPECT_THROW(move("0"), std::runtime_error);
   EXPECT_THAT(managers[0]->problem(), HasSubstr("still runs at 0"));
 }
 
-TEST_F(FormerMemory, ThatWasForcedOutIsStoppedByAMoveThatNamesIt) {
-  start_spare("1");
-  managers[2].reset();
-  for (QuorumDisk& disk : disks) disk.servers.clear();
-  ASSERT_TRUE(move(std::nullopt).complete() && move("0").complete());
-  EXPECT_EQ(obstacle_in(rig.header()), Status::kUnnamed);
-}
-
-// The device moves to and fro. Both servers reboot, and managers return with either address and a wrong
-// count.
-TEST_F(FormerMemory, AndOldFilesUndoNothingUnderRandomFaults) {
+// Both servers reboot, and managers return with either address and a wrong count.
+TEST_F(FormerMemory, AndOldFilesPutNoSpareIntoUseAndUndoNoBanUnderRandomFaults) {
   std::array<control::Site, 2> sites{pool.sites[0]};
   start_spare("1");
   sites[1] = pool.sites[0];
-  size_t present = 1;
+  const size_t present = 0;
   std::optional<bool> is_banned = false;
   std::mt19937 chance(1);  // NOLINT(cert-msc51-cpp)
   const auto serves = [this](size_t server) {
@@ -126,11 +123,10 @@ TEST_F(FormerMemory, AndOldFilesUndoNothingUnderRandomFaults) {
     is_banned = (bans ? ban() : unban()).complete() ? std::optional(bans) : std::nullopt;
   };
   unsigned judged = 0;
-  for (int turn = 0; turn < 100; ++turn, present = 1 - present) {
+  for (int turn = 0; turn < 100; ++turn) {
     SCOPED_TRACE(turn);
     managers[turn % 3].reset();
     for (const int other : {1, 2}) give_file((turn + other) % 3, present, 3);
-    ASSERT_TRUE(move(sites[1 - present].endpoint.address).complete());
     for (int fault = 0; fault < 12; ++fault) {
       disturb();
       pool.pass(static_cast<int>(chance() % 1500) * 1ms);

@@ -12,6 +12,9 @@ namespace {
 constexpr int kFileVersion = 2;  // version 1 also had a rank for each
 constexpr Duration kLook = 500ms;
 constexpr size_t kMostFormer = 4;  // of each device
+constexpr std::string_view kHowToReplace =
+    "put the device's own address back in cluster.toml. A server with other memory joins as a new device, by "
+    "`tenure device add`, and `tenure device remove` takes out the old one";
 
 Task<control::Replica> bring_to(KnownServer server, const control::ManagerPort& port,
                                 const control::Policy& policy, KnownServers& known) {
@@ -114,16 +117,15 @@ std::string FormerServers::problem() const {
     if (is_named_as(former, present_)) {
       return fmt::format(
           "the server at {2} has device {0}'s former address, {1}, in its own cluster.toml, so it is kept "
-          "out of "
-          "use; correct that file, restart the server, and run `tenure device move {0}`",
-          raw(device_), former.address, port_.site.endpoint.address);
+          "out of use; {3}",
+          raw(device_), former.address, port_.site.endpoint.address, kHowToReplace);
     }
     if (!former.serves) continue;
     return fmt::format(
-        "device {0} still runs at {1}, so the server at {2} {3}; correct the address in "
-        "cluster.toml, or run `tenure device move {0} --from {1}`",
-        raw(device_), former.address, port_.site.endpoint.address,
-        obstacle_in(present_.header) == Status::kOk ? "is not its only one" : "is kept out of use");
+        "device {} still runs at {}, so the server at {} {}; {}", raw(device_), former.address,
+        port_.site.endpoint.address,
+        obstacle_in(present_.header) == Status::kOk ? "is not its only one" : "is kept out of use",
+        kHowToReplace);
   }
   return "";
 }

@@ -1,5 +1,5 @@
-// Keeps sending the policy to the addresses that a device had before. A server there that was forced out
-// while it ran stops once it hears of that, and one that is still the device's own gets the bans.
+// Watches the addresses that a device had before, in case its new one is a mistake. The device's own server
+// gets the bans there, and other memory that has its name is kept out of use.
 #pragma once
 
 #include "control/pool/replicas.h"

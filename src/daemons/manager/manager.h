@@ -45,9 +45,9 @@ class Manager {
   void extend(std::span<const control::Site> devices);
 
   void set_weights(control::Weights weights) { fair_shares_.set_weights(std::move(weights)); }
-  void merge(const MemberEdits& edits) {
-    policy_.merge_members(edits);
-    if (!edits.empty()) policy_due_.notify();
+  void seed(const MemberSettings& seeds) {
+    policy_.merge({.founded = policy_.founded, .members = seeds});
+    if (!seeds.empty()) policy_due_.notify();
   }
 
   // The latest poll of each device.

@@ -67,7 +67,7 @@ class ManagerTest : public testing::Test {
   // A worker that holds the device's first blocks. Its agent does not beat, so silence is suspended.
   device::Client hold(size_t device, uint32_t blocks) {
     command([](control::Operator& op) { return op.suspend_silence(1h); });
-    const device::Client worker = pool.rigs[device].worker(raw(kHead));
+    device::Client worker = pool.rigs[device].worker(raw(kHead));
     EXPECT_EQ(pool.rigs[device].claim(worker, 0, blocks), Status::kOk);
     return worker;
   }

@@ -181,21 +181,6 @@ TEST_F(Quorum, ManagersAreTakenAwayOneAtATime) {
   begin(1);
 }
 
-TEST_F(Quorum, DevicesOfTheLastReleaseCarryTheQuestionsAndGetTheBans) {
-  rig.options.server = {};
-  pool.features = {};
-  wipe(0);
-  begin(3);
-  ASSERT_TRUE(ban().complete());
-  managers[0].reset();
-  managers[1].reset();
-  wipe(0);
-  EXPECT_EQ(attach_after(5s), Status::kNotReady);
-  start(0);
-  start(1);
-  EXPECT_EQ(attach_after(1s), Status::kBanned);
-}
-
 // One disk at a time goes back, and any process starts again at any moment.
 TEST_F(Quorum, NoFaultsUndoACompleteChange) {
   begin(3);
@@ -270,70 +255,43 @@ class Spare : public Quorum {
     start(0);
     pool.pass(2s);
   }
-  control::ChangeOutcome move(const std::optional<std::string>& from) {
-    return run(&control::Operator::move, kFirst, from);
-  }
   Status on_spare() {
     pool.pass(1s);
     return obstacle_in(pool.rigs[1].header());
   }
 };
 
-TEST_F(Spare, ServesOnlyAfterAMoveHasStoppedTheOldServer) {
+TEST_F(Spare, NeverServesAndCostsNoClaim) {
   disks[0].servers.clear();
   EXPECT_EQ(on_spare(), Status::kUnnamed);
-  EXPECT_THAT(ban().shortfall(), HasSubstr("tenure device move"));
+  EXPECT_THAT(ban().shortfall(), HasSubstr("tenure device add"));
   EXPECT_TRUE(rig.record(1).tenancy.is_live());
-  ASSERT_TRUE(move("0").complete());
-  EXPECT_FALSE(rig.record(1).tenancy.is_live());
-  EXPECT_EQ(attach_after(0s), Status::kNotReady);
-  EXPECT_EQ(on_spare(), Status::kOk);
-}
-
-TEST_F(Spare, ARepeatedMoveCostsNoClaim) {
-  ASSERT_TRUE(move("0").complete());
-  ASSERT_EQ(on_spare(), Status::kOk);
-  pool.rigs[1].attach(1);
-  EXPECT_TRUE(move("0").complete() && move(std::nullopt).complete());
-  EXPECT_TRUE(pool.rigs[1].record(1).tenancy.is_live());
-}
-
-TEST_F(Spare, AMoveThatDiesAtAnyStepLeavesAtMostOneServerAndCanBeRunAgain) {
-  pool.round_trip = 1ms;
-  const auto serves = [this](size_t server) {
-    return obstacle_in(pool.rigs[server].header()) == Status::kOk;
-  };
-  int trips = 0;
-  for (bool was_cut = true; was_cut; ++trips) {
-    const size_t old = trips % 2;
-    pool.sites[0].endpoint.address = std::to_string(1 - old);
-    start(0);
-    pool.pass(2s);
-    {
-      control::Operator op(pool, pool.sites, {});
-      const Task<control::ChangeOutcome> first = op.move(kFirst, std::to_string(old));
-      pool.pass(trips * pool.round_trip);
-      was_cut = first.running();
-    }
-    for (int look = 0; look < 100; ++look, pool.pass(20ms)) ASSERT_FALSE(serves(0) && serves(1)) << trips;
-    ASSERT_EQ(move(std::to_string(old)).shortfall(), "") << trips;
-    ASSERT_FALSE(serves(old)) << trips;
-    pool.pass(1s);
-    ASSERT_TRUE(serves(1 - old)) << trips;
-  }
-  EXPECT_GT(trips, 10);
-}
-
-TEST_F(Spare, AnOldServerThatIsOutOfReachNeedsForceAndStopsWhenItIsReached) {
   pool.down[0] = true;
-  EXPECT_THROW(move("0"), std::runtime_error);
-  EXPECT_THROW(move("1"), std::runtime_error);
+  pool.pass(10min);
+  wipe(1);
   EXPECT_EQ(on_spare(), Status::kUnnamed);
-  ASSERT_TRUE(move(std::nullopt).complete());
-  EXPECT_EQ(on_spare(), Status::kOk);
+}
+
+// The first half of a move by 0.5.1 leaves a name that no server has.
+TEST_F(Spare, AnUnfinishedMoveStopsTheOldServerOnceItIsReachedAndStartsNoOther) {
+  pool.down[0] = true;
+  control::Policy policy = disks[0].policy;
+  policy.servers[0] = {policy.reserve_counter(), raw(kOperator), policy.servers[0].value() & ~1U};
+  start_with(0, policy);
+  EXPECT_EQ(on_spare(), Status::kUnnamed);
   pool.down[0] = false;
   EXPECT_EQ(attach_after(3s), Status::kNotReady);
   EXPECT_FALSE(rig.record(1).tenancy.is_live());
+  EXPECT_EQ(on_spare(), Status::kUnnamed);
+}
+
+// A known issue. The spare and the manager have what a new pool would have.
+TEST_F(Spare, ExpectedToFailStaysOutOfUseThoughTheOnlyManagerHasLostItsDisk) {
+  managers[0].reset();
+  wipe(1);
+  disks[0].servers.clear();
+  start_with(0, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(on_spare(), Status::kOk), "");
 }
 
 // A known issue. To the managers, the second is the first after a loss of its memory.
@@ -379,22 +337,22 @@ TEST_F(Quorum, ExpectedToFailADeviceThatWasRemovedAndStaysOutOfReachAdmitsNoBann
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(attach_after(1min), Status::kOk), "");
 }
 
-TEST_F(Quorum, AMoveOfMemoryThatHasYetToTakeItsNewNameCostsNoClaim) {
+TEST_F(Quorum, NamingMemoryThatHasYetToTakeItsNewNameCostsNoClaim) {
   begin(1);
   rig.attach(1);
   managers = {};
   rig.options.file.address = rig.options.server = control::server_name(pool.sites[0].endpoint.address);
   restart(rig);
   control::Operator op(pool, pool.sites, {});
-  Task<control::ChangeOutcome> moving = op.move(kFirst, std::nullopt);
+  Task<control::ChangeOutcome> naming = op.name_servers(1);
   pool.pass(1s);
   start(0);
-  EXPECT_TRUE(pool.run(std::move(moving)).complete());
+  EXPECT_TRUE(pool.run(std::move(naming)).complete());
   EXPECT_EQ(attach_after(1s), Status::kOk);
   EXPECT_TRUE(rig.record(1).tenancy.is_live());
 }
 
-TEST_F(Quorum, MemoryThatGetsANewAddressNeedsNoMoveAndNorDoesTheNextThere) {
+TEST_F(Quorum, MemoryThatGetsANewAddressServesThereAndSoDoesTheNext) {
   begin(1);
   rig.attach(1);
   rig.options.file.address = rig.options.server = control::server_name(pool.sites[0].endpoint.address);

@@ -1,7 +1,9 @@
 #include "daemons/manager/run_maker.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "control/offers/request.h"
 #include "control/pool/within.h"
 
 namespace tenure::manager {
@@ -13,12 +15,15 @@ constexpr Duration kLongestStep = 2s;
 constexpr Duration kWishLasts = 2s;         // in an ample pool, workers take a second to begin their records
 constexpr Duration kBetweenWishes = 250ms;  // of one device
 constexpr Duration kRest = 400ms;           // of a run for which no device had a place
-constexpr BlockCount kSparePart = 256;      // of the pool, at most
+constexpr Duration kRecordLags = 150ms;     // behind the claim that has won its place
+constexpr size_t kSearchesInAStep = 4;
+constexpr BlockCount kSparePart = 256;  // of the pool, at most
+constexpr BlockCount kLevels = 32;      // of a device's room: few, so that managers choose the same device
 
 // A listener frees the very blocks that it is asked for. The others free them when their turn comes.
 std::optional<unsigned> slowness_of(const WorkerUse& worker) {
   if (!worker.recorded || worker.record.has(kFirm)) return std::nullopt;
-  if (worker.record.has(kListens)) return kListener;
+  if (worker.record.has(kListens)) return Holder::kListener;
   if (!worker.record.has(kEvicts)) return 64;
   return worker.record.want > 0 ? std::optional(16U) : std::nullopt;
 }
@@ -28,293 +33,332 @@ Clearing::Party party_of(const HostUse& host, const WorkerUse& worker) {
                                     : Clearing::party_of(host.head, worker.slot);
 }
 
-bool needs_a_spare(const PoolUse& pool) {
+BlockCount capacity_of(const PoolUse& pool) {
   BlockCount capacity = 0;
   for (const DeviceUse& use : pool.devices) capacity += use.counted ? use.capacity : 0;
+  return capacity;
+}
+
+BlockCount held_by(const HostUse& host) { return std::reduce(host.held_on.begin(), host.held_on.end()); }
+
+bool has_run(const HostUse& host) {
+  return std::ranges::any_of(host.workers, &WorkerRecord::lacks_a_run, &WorkerUse::record);
+}
+
+bool needs_a_spare(const PoolUse& pool) {
   BlockCount slow = 0;
   for (const HostUse& host : pool.hosts) {
     for (const WorkerUse& worker : host.workers)
-      slow += worker.record.has(kEvicts) && slowness_of(worker) > 1U ? worker.record.held : 0;
+      slow += worker.record.has(kEvicts) && slowness_of(worker) > Holder::kListener ? worker.record.held : 0;
   }
-  return capacity >= kSparePart * kSegmentBlocks && slow > capacity / 2;
+  return capacity_of(pool) >= kSparePart * kSegmentBlocks && slow > capacity_of(pool) / 2;
 }
 
-bool is_same(Clearing one, Clearing other) {
-  other.renewed = one.renewed;
-  return std::bit_cast<uint64_t>(one) == std::bit_cast<uint64_t>(other);
-}
-
-// That may be the very run, which must not be asked to leave.
-bool has_newcomer(std::span<const Word> before, std::span<const Word> now) {
-  return !before.empty() && !std::ranges::equal(before, now, [](Word old, Word word) {
-    return word.is_free() || holder_of(word) == holder_of(old);
+// The roomiest come first. Among equals, that on which the worker looks anyway.
+std::vector<size_t> devices_for(const PoolUse& pool, BlockCount blocks, size_t usual,
+                                std::bitset<kMaxDevices> lacks) {
+  std::vector<size_t> devices;
+  for (size_t step = 0; step < pool.devices.size(); ++step) {
+    const size_t device = (usual + step) % pool.devices.size();
+    const DeviceUse& use = pool.devices[device];
+    if (use.answers && use.counted && use.capacity >= blocks && !lacks[device]) devices.push_back(device);
+  }
+  std::ranges::stable_sort(devices, std::greater(), [&pool](size_t device) {
+    return pool.devices[device].free * kLevels / pool.devices[device].capacity;
   });
+  return devices;
 }
 
-// Puts `next` in the place of `expected`, or of one that has lapsed. A lost race shows in the next step.
-Task<> replace(control::ManagerPort& port, Clearing expected, Clearing next) {
-  const Reply seen = co_await port.reader.load(clearing_at(port.layout), sizeof(Clearing));
-  if (!seen.ok()) co_return;
-  const auto present = read_as<Clearing>(seen.payload);
-  if (present.stands_at(seen.now) && !is_same(present, expected)) co_return;
-  if (next.groups > 0) next.renewed = Clearing::tick_of(seen.now);
-  co_await port.reader.cas(clearing_at(port.layout), std::bit_cast<uint64_t>(present),
-                           std::bit_cast<uint64_t>(next));
+Future<Reply> read_words(control::ManagerPort& port, Clearing place) {
+  return port.reader.load(port.layout.table.at(raw(place.first())),
+                          place.blocks_within(port.layout) * sizeof(Word));
+}
+
+// Small claims go there only if they find no other blocks.
+void keep_small_claims_out(control::ManagerPort& port, Clearing place, DeviceTime until) {
+  const uint32_t first = raw(segment_of(place.first()));
+  const uint32_t last = raw(segment_of(place.first() + (place.blocks_within(port.layout) - 1)));
+  const std::vector<Home> homes(last - first + 1, Home::evacuating(until));
+  std::ignore = port.reader.store(port.layout.homes.at(first), bytes_of_all(homes));
 }
 
 }  // namespace
 
 void RunMaker::tend(PoolUse& pool) {
   note_waiters(pool);
-  const bool stands = place_ && runtime_.now() < place_->seen_at + kFiguresLast;
-  if (stands && place_->clearing.party == kSpare) {
-    DeviceUse& use = pool.devices[place_->device];
-    use.capacity = beyond(use.capacity, place_->free);
-    use.cleared = place_->free;
-  }
+  for_each_standing([&](Spot spot, Clearing place) {
+    DeviceUse& use = pool.devices[spot.device];
+    const BlockCount free = devices_.at(spot.device).free[spot.index];
+    use.cleared += free;
+    if (place.party == kSpare) use.capacity = beyond(use.capacity, free);
+  });
   for (HostUse& host : pool.hosts) {
     for (WorkerUse& worker : host.workers) {
       if (!worker.record.lacks_a_run()) continue;
-      if (!stands || place_->clearing.party != party_of(host, worker)) {
+      if (const std::optional<Spot> spot = spot_of(party_of(host, worker))) {
+        worker.record.flags |= kPressed;
+        worker.record.device = static_cast<DeviceIndex>(spot->device);
+      } else {
         worker.record.drop_claim();
         worker.record.flags &= ~kWaits;
-        continue;
       }
-      worker.record.flags |= kPressed;
-      worker.record.device = static_cast<DeviceIndex>(place_->device);
-      pool.devices[place_->device].cleared = place_->free;
     }
   }
-  if (stepping_.running() || (waiters_.empty() && !place_ && !has_wish())) return;
-  std::vector<size_t> devices;
+  if (waiters_.empty() && !has_wish()) return;
   for (size_t device = 0; device < pool.devices.size(); ++device) {
-    if (pool.devices[device].answers) devices.push_back(device);
+    Task<>& stepping = devices_[device].stepping;
+    if (pool.devices[device].answers && !stepping.running()) stepping = step_in_time(device).in_background();
   }
-  stepping_ = step_in_time(std::move(devices)).in_background();
+}
+
+bool RunMaker::has_wish() const {
+  return !wishes_.empty() || tends([](Party /*any*/) { return true; });
 }
 
 void RunMaker::note_waiters(const PoolUse& pool) {
+  const Instant now = runtime_.now();
   std::map<Party, Waiter> earlier = std::exchange(waiters_, {});
-  const auto note = [&](Party party, BlockCount blocks, std::bitset<kMaxDevices> lacks) {
-    Waiter& waiter = waiters_[party] = std::move(earlier[party]);
-    waiter.blocks = blocks;
-    waiter.devices.clear();
-    for (size_t device = 0; device < pool.devices.size(); ++device) {
-      const DeviceUse& use = pool.devices[device];
-      if (use.answers && use.counted && !lacks[device]) waiter.devices.push_back(device);
+  const auto note = [&](const RunTerms& terms, std::bitset<kMaxDevices> lacks, DeviceIndex usual = {}) {
+    Waiter waiter = std::move(earlier[terms.party]);
+    waiter.terms = terms;
+    waiter.devices = devices_for(pool, terms.blocks, raw(usual), lacks);
+    if (spot_of(terms.party)) waiter.rests_until = now + kRecordLags;
+    if (!waiter.devices.empty()) waiters_[terms.party] = std::move(waiter);
+  };
+  if (needs_a_spare(pool)) note({.party = kSpare, .blocks = kSegmentBlocks, .is_rich = true}, {});
+
+  uint64_t weights = 0;
+  for (const HostUse& host : pool.hosts) {
+    if (has_run(host)) waited_at_[host.head] = now;
+    if (has_run(host) || held_by(host) > 0 || wishes_.contains(host.head)) weights += host.weight;
+  }
+  // Each try of a run that waits leaves a wish too, and a refusal leaves one on each device.
+  std::erase_if(waited_at_, [now](const auto& each) { return now >= each.second + kFiguresLast; });
+  std::erase_if(wishes_, [&](const auto& wish) {
+    return now >= wish.second.until || waited_at_.contains(wish.first) || tends(is_wisher);
+  });
+  if (waited_at_.empty() && waiters_.empty() && !has_wish()) return;
+
+  holders_.clear();
+  BlockCount free = 0;
+  for (const DeviceUse& use : pool.devices) free += use.free;
+  const bool is_short = free * kShortDivisor < capacity_of(pool);
+  const std::optional<PoolUse> hopeful =
+      waited_at_.empty() ? std::nullopt : std::optional(without_hopeless_claims(pool));
+  for (size_t index = 0; index < pool.hosts.size(); ++index) {
+    const HostUse& host = pool.hosts[index];
+    const BlockCount even = capacity_of(pool) * host.weight / std::max<uint64_t>(weights, 1);
+    const auto terms = [&](Party party, BlockCount blocks) {
+      return RunTerms{party, host.head, blocks, held_by(host) + blocks > even};
+    };
+    for (size_t each = 0; each < host.workers.size(); ++each) {
+      const WorkerRecord& record = host.workers[each].record;
+      const Party party = party_of(host, host.workers[each]);
+      // With ample room a listener may move its data. One that competes for room soon has as much again.
+      const bool is_owed = record.has(is_short ? kCache | kListens : unsigned{kCache}) &&
+                           held_by(host) <= even && !(record.has(kPressed) && record.has(kActive));
+      if (const auto slowness = slowness_of(host.workers[each])) holders_[party] = {*slowness, is_owed};
+      if (hopeful && hopeful->hosts[index].workers[each].record.lacks_a_run())
+        note(terms(party, record.claim), host.lacks, record.device);
     }
-    std::ranges::stable_sort(waiter.devices, std::greater(),
-                             [&pool](size_t device) { return pool.devices[device].free; });
-    if (waiter.devices.empty()) waiters_.erase(party);
-  };
-  if (needs_a_spare(pool)) note(kSpare, kSegmentBlocks, {});
-  const auto has_waiter = [](const HostUse& host) {
-    return std::ranges::any_of(host.workers, &WorkerRecord::lacks_a_run, &WorkerUse::record);
-  };
-  if (std::ranges::none_of(pool.hosts, has_waiter) && (waiters_.empty() || place_) && !has_wish()) return;
-  slowness_.clear();
-  const PoolUse hopeful = without_hopeless_claims(pool);
-  for (const HostUse& host : hopeful.hosts) {
-    for (const WorkerUse& worker : host.workers) {
-      const Party party = party_of(host, worker);
-      if (const std::optional<unsigned> slowness = slowness_of(worker)) slowness_[party] = *slowness;
-      if (worker.record.lacks_a_run()) note(party, worker.record.claim, host.lacks);
+    const auto wish = wishes_.find(host.head);
+    if (wish != wishes_.end() && would_grant(pool, host.head, wish->second.blocks))
+      note(terms(kFirstWisher + raw(host.head), wish->second.blocks), ~wish->second.devices);
+  }
+}
+
+void RunMaker::for_each_standing(absl::FunctionRef<void(Spot, Clearing)> visit) const {
+  for (const auto& [device, seen] : devices_) {
+    for (size_t index = 0; index < kClearings && runtime_.now() < seen.seen_at + kFiguresLast; ++index) {
+      if (seen.words[index].stands_at(seen.time)) visit({device, index}, seen.words[index]);
     }
   }
 }
 
-Task<> RunMaker::step_in_time(std::vector<size_t> devices) {
-  Task<std::optional<bool>> stepping = control::within(runtime_, kLongestStep, step(std::move(devices)));
+std::optional<RunMaker::Spot> RunMaker::spot_of(Party party) const {
+  std::optional<Spot> first;
+  for_each_standing([&](Spot spot, Clearing place) {
+    if (!first && place.party == party) first = spot;
+  });
+  return first;
+}
+
+bool RunMaker::tends(absl::FunctionRef<bool(Party)> is_it) const {
+  return std::ranges::any_of(devices_, [&](const auto& device) {
+    return runtime_.now() < device.second.seen_at + kLongestStep &&
+           std::ranges::any_of(device.second.places,
+                               [&](const Place& place) { return is_it(place.clearing.party); });
+  });
+}
+
+Task<> RunMaker::step_in_time(size_t device) {
+  Task<std::optional<bool>> stepping = control::within(runtime_, kLongestStep, step(device));
   co_await stepping;
 }
 
-Task<bool> RunMaker::step(std::vector<size_t> devices) {
-  co_await serve_wish();
-  co_await follow_standing(std::move(devices));
-  if (!place_) co_await choose_next();
-  if (!place_) co_return false;
-  bool goes_on = co_await pass_on_spare(*place_);
-  if (goes_on) goes_on = co_await keep_up(*place_);
-  if (goes_on) co_return true;
-  Task<> ending = give_up(std::move(*place_));
-  place_.reset();
-  co_await ending;
-  co_return false;
-}
+// Each device has steps of its own, so that a slow one holds up no other's places.
+Task<bool> RunMaker::step(size_t device) {
+  const bool has_seen = co_await look(device);
+  if (!has_seen) co_return false;
+  std::list<Place>& places = devices_.at(device).places;
+  std::vector<Task<>> keeping;
+  for (Place& place : places) keeping.push_back(keep_up(device, place));
+  for (Task<>& each : keeping) co_await each;
+  places.remove_if([](const Place& place) { return place.has_ended; });
 
-// If two managers have each begun one, that on the first device goes on, and the other lapses.
-Task<> RunMaker::follow_standing(std::vector<size_t> devices) {
-  std::map<size_t, Future<Reply>> loads;
-  for (const size_t device : devices) {
-    control::ManagerPort& port = replicas_.ports()[device];
-    loads.emplace(device, port.reader.load(clearing_at(port.layout), sizeof(Clearing)));
+  std::multimap<Instant, Party> due;  // those that have rested longest come first
+  const std::optional<Spot> spare = spot_of(kSpare);
+  for (const auto& [party, waiter] : waiters_) {
+    const bool has_spare = spare && !is_wisher(party) && waiter.terms.blocks <= kSegmentBlocks &&
+                           std::ranges::count(waiter.devices, spare->device) > 0;
+    const size_t next = has_spare ? spare->device : waiter.devices[waiter.searches % waiter.devices.size()];
+    if (next == device && runtime_.now() >= waiter.rests_until && !spot_of(party) &&
+        vacating_.may_begin(waiter.terms.blocks) && (party != kSpare || waiters_.size() == 1))
+      due.emplace(waiter.rests_until, party);
   }
-  for (auto& [device, load] : loads) {
-    const Reply reply = co_await load;
-    const Clearing seen = reply.ok() ? read_as<Clearing>(reply.payload) : Clearing();
-    if (!seen.stands_at(reply.now)) continue;
-    if (!place_ || place_->device != device || !is_same(place_->clearing, seen))
-      place_ = Place{device, seen, runtime_.now()};
-    place_->seen_at = runtime_.now();
-    last_ = seen.party;
-    co_return;
-  }
-  if (!place_) co_return;
-  Task<> ending = give_up(std::move(*place_));
-  place_.reset();
-  co_await ending;
-}
-
-// The spare comes after all others.
-std::optional<RunMaker::Party> RunMaker::next_due() const {
-  const auto is_due = [this](const auto& each) {
-    return runtime_.now() >= each.second.rests_until && vacating_.may_begin(each.second.blocks) &&
-           (each.first != kSpare || waiters_.size() == 1);
-  };
-  auto next = std::find_if(waiters_.upper_bound(last_), waiters_.end(), is_due);
-  if (next == waiters_.end()) next = std::ranges::find_if(waiters_, is_due);
-  return next == waiters_.end() ? std::nullopt : std::optional(next->first);
-}
-
-Task<bool> RunMaker::pass_on_spare(Place& place) {
-  const Party party = next_due().value_or(kSpare);
-  if (place.clearing.party != kSpare || party == kSpare) co_return true;
-  if (waiters_.at(party).blocks > place.clearing.blocks()) co_return false;
-  const Clearing spare = place.clearing;
-  place.clearing.party = last_ = party;
-  place.since = place.gained_at = runtime_.now();
-  co_await replace(replicas_.ports()[place.device], spare, place.clearing);
+  for (size_t left = kSearchesInAStep; left > 0 && !due.empty(); --left)
+    co_await begin(device, due.extract(due.begin()).mapped());
   co_return true;
 }
 
-Task<> RunMaker::choose_next() {
-  const std::optional<Party> due = next_due();
-  if (!due) co_return;
-  const Party party = last_ = *due;
-  Waiter& next = waiters_.at(party);
-  const size_t device = next.devices[next.searches % next.devices.size()];
-  RunTerms terms{next.blocks, slowness_, next.shunned[device]};
-  terms.slowness.erase(party);  // it may be doing nothing but wait
-
+Task<bool> RunMaker::look(size_t device) {
   control::ManagerPort& port = replicas_.ports()[device];
-  std::optional<Clearing> found = co_await find_place(port.reader, port.layout, terms);
-  if (found) {
-    found->party = party;
-    place_ = Place{device, *found, runtime_.now()};
-  } else if (waiters_.contains(party)) {
-    Waiter& waiter = waiters_.at(party);
-    if (++waiter.searches >= waiter.devices.size()) waiter.rests_until = runtime_.now() + kRest;
+  const std::array ranges = clearing_ranges(port.layout);
+  const Reply reply = co_await port.reader.load(ranges);
+  if (!reply.ok()) co_return false;
+  Device& seen = devices_.at(device);
+  seen.words = read_as<Clearings>(reply.payload);
+  seen.time = reply.now;
+  seen.seen_at = runtime_.now();
+  std::map<size_t, Future<Reply>> loads;
+  for (size_t index = 0; index < kClearings; ++index) {
+    if (seen.words[index].stands_at(reply.now)) loads.emplace(index, read_words(port, seen.words[index]));
   }
+  for (auto& [index, load] : loads) {
+    const Reply words = co_await load;
+    seen.free[index] = std::ranges::count_if(read_all<Word>(words.payload), &Word::is_free);
+  }
+  co_return true;
 }
 
-Task<bool> RunMaker::keep_up(Place& place) {
-  control::ManagerPort& port = replicas_.ports()[place.device];
-  const Party party = place.clearing.party;
-  const Block first = place.clearing.first();
-  const BlockCount blocks = place.clearing.blocks_within(port.layout);
-  if (!waiters_.contains(party) || waiters_.at(party).blocks > blocks) co_return false;
-  co_await replace(port, place.clearing, place.clearing);
-  const Reply table = co_await read(place);
-  if (!table.ok() || !waiters_.contains(party)) co_return false;
+// Managers that begin at once take the same word of the same device, so one of them loses.
+Task<> RunMaker::begin(size_t device, Party party) {
+  if (!waiters_.contains(party)) co_return;
+  control::ManagerPort& port = replicas_.ports()[device];
+  Device& seen = devices_.at(device);
+  RunTerms terms = waiters_.at(party).terms;
+  terms.shunned = waiters_.at(party).shunned[device];
+  const auto stands = [&seen](Clearing each) { return each.stands_at(seen.time); };
+  Spot spot{device, static_cast<size_t>(std::ranges::find_if_not(seen.words, stands) - seen.words.begin())};
 
-  const std::vector<Word> words = read_all<Word>(table.payload);
-  Waiter& waiter = waiters_.at(party);
-  if (is_won(place.clearing, words) || std::ranges::count(waiter.devices, place.device) == 0) co_return false;
+  std::optional<Clearing> found;
+  const std::optional<Spot> spare = spot_of(kSpare);
+  if (spare && spare->device == device && !is_wisher(party) && terms.blocks <= kSegmentBlocks) {
+    spot = *spare;
+    found = seen.words[spot.index];
+    found->party = party;
+  } else if (is_wisher(party) ||
+             spot.index < (port.reader.features().has(Feature::kClearings) ? kClearings : 1)) {
+    std::vector<Clearing> taken;
+    std::ranges::copy_if(seen.words, std::back_inserter(taken), stands);
+    found = co_await find_place(port.reader, port.layout, terms, holders_, std::move(taken));
+  }
+  if (!waiters_.contains(party)) co_return;
+  if (!found) {
+    Waiter& waiter = waiters_.at(party);
+    if (++waiter.searches % waiter.devices.size() == 0) waiter.rests_until = runtime_.now() + kRest;
+    co_return;
+  }
+  if (is_wisher(party)) {
+    if (tends(is_wisher)) co_return;
+    keep_small_claims_out(port, *found, seen.time + Vacating::kAskFor);
+  } else {
+    const bool is_kept = co_await swap(spot, seen.words[spot.index], *found);
+    if (!is_kept) co_return;
+  }
+  seen.places.push_back({*found, spot.index, terms.head, runtime_.now()});
+  co_await keep_up(device, seen.places.back());
+}
+
+Task<bool> RunMaker::swap(Spot spot, Clearing expected, Clearing next) {
+  control::ManagerPort& port = replicas_.ports()[spot.device];
+  if (next.groups > 0) next.renewed = Clearing::tick_of(port.reader.device_time());
+  const Reply reply = co_await port.reader.cas(
+      clearing_at(port.layout, spot.index), std::bit_cast<uint64_t>(expected), std::bit_cast<uint64_t>(next));
+  if (won(reply)) devices_.at(spot.device).words[spot.index] = next;
+  co_return won(reply);
+}
+
+bool RunMaker::goes_on(size_t device, Place& place, std::span<const Word> words) {
   const Instant now = runtime_.now();
+  const Party party = place.clearing.party;
   const BlockCount free = std::ranges::count_if(words, &Word::is_free);
+  if (is_wisher(party))
+    return free < words.size() && now <= std::max(place.since, place.asked.at) + Vacating::kAskFor;
+  if (!waiters_.contains(party) || spot_of(party) != Spot{device, place.index}) return false;
+  Waiter& waiter = waiters_.at(party);
+  if (waiter.terms.blocks > words.size() || std::ranges::count(waiter.devices, device) == 0) return false;
   if (std::exchange(place.free, free) < free) place.gained_at = now;
-  if (party == kSpare && free == blocks) {
-    waiter.patience = kFirstPatience;
-    waiter.shunned.clear();
-    co_return true;
+  if (party == kSpare && free == words.size()) {
+    waiter = {waiter.terms, waiter.devices};
+    return true;
   }
   // The last victim takes about as long to come as all the others did.
-  if (now > place.gained_at + std::max(waiter.patience, place.gained_at - place.since)) {
-    const auto stuck = std::ranges::find_if_not(words, &Word::is_free);
-    waiter.shunned[place.device].insert(first + (stuck - words.begin()) % blocks);
-    waiter.patience *= 2;
-    co_return false;
-  }
-  co_await vacating_.ask(port, place.clearing, true, words, slowness_, place.asked);
-  co_return true;
+  if (now <= place.gained_at + std::max(waiter.patience, place.gained_at - place.since)) return true;
+  const size_t stuck = std::ranges::find_if_not(words, &Word::is_free) - words.begin();
+  waiter.shunned[device].insert(place.clearing.first() + stuck % words.size());
+  waiter.patience *= 2;
+  return false;
 }
 
-// A request that stood on would ask for the run itself.
-Task<> RunMaker::give_up(Place place) {
-  control::ManagerPort& port = replicas_.ports()[place.device];
-  Future<Reply> reading = read(place);
-  std::vector<Task<>> steps;
-  steps.push_back(replace(port, place.clearing, {}));
-  for (const auto& [until, head] : place.asked.requests)
-    steps.push_back(offers::retract_request(port.reader, port.layout, head, until));
-  for (Task<>& each : steps) co_await each;
-  const Reply table = co_await reading;
-  vacating_.judge(place.clearing, read_all<Word>(table.payload), place.asked);
-}
-
-Future<Reply> RunMaker::read(const Place& place) {
-  control::ManagerPort& port = replicas_.ports()[place.device];
-  return port.reader.load(port.layout.table.at(raw(place.clearing.first())),
-                          place.clearing.blocks_within(port.layout) * sizeof(Word));
-}
-
-void RunMaker::hear_wish(size_t device, BlockCount blocks) {
-  if (blocks > 0 && !taking_wishes_[device].running())
-    taking_wishes_[device] = take_wish(device, blocks).in_background();
-}
-
-Task<> RunMaker::take_wish(size_t device, BlockCount blocks) {
+Task<> RunMaker::keep_up(size_t device, Place& place) {
+  if (place.has_ended) co_return;
   control::ManagerPort& port = replicas_.ports()[device];
-  const bool taken = co_await offers::take_wish(port.reader, port.layout, blocks);
-  if (taken && blocks <= kMaxClaimBlocks) {
-    wishes_[{device, blocks}] = wish_until_ = runtime_.now() + kWishLasts;
-  }
-  co_await sleep(runtime_, kBetweenWishes);
-}
-
-Task<> RunMaker::serve_wish() {
-  // Each try of a run that waits leaves a wish too.
-  if (place_ && place_->clearing.party != kSpare) waited_at_ = runtime_.now();
-  if (runtime_.now() < waited_at_ + kFiguresLast) wishes_.clear();
-  std::erase_if(wishes_, [this](const auto& wish) {
-    // No place is kept that has the waiter's own blocks, so one that listens may need its wish.
-    const auto is_its_own = [&](const auto& waiter) {
-      const auto slowness = slowness_.find(waiter.first);
-      return waiter.first != kSpare && waiter.second.blocks == wish.first.second &&
-             (slowness == slowness_.end() || slowness->second != kListener);
-    };
-    return runtime_.now() >= wish.second || std::ranges::any_of(waiters_, is_its_own);
-  });
-  if (!wished_place_ && !wishes_.empty() && runtime_.now() >= wish_rests_until_) {
-    wish_rests_until_ = runtime_.now() + kRest;
-    const auto wishes = wishes_;
-    for (const auto& wish : wishes) {
-      const auto [device, blocks] = wish.first;
-      if (!vacating_.may_begin(blocks)) continue;
-      control::ManagerPort& port = replicas_.ports()[device];
-      const RunTerms terms{blocks, slowness_};
-      const std::optional<Clearing> found = co_await find_place(port.reader, port.layout, terms);
-      if (!found) continue;
-      wished_place_ = Place{device, *found, runtime_.now()};
-      wished_place_->clearing.party = kWisher;
-      break;
-    }
-  }
-  if (!wished_place_) co_return;
-
-  wishes_.clear();
-  Place& place = *wished_place_;
-  const Reply table = co_await read(place);
+  const Party party = place.clearing.party;
+  const Reply table = co_await read_words(port, place.clearing);
+  if (!table.ok()) co_return;
   const std::vector<Word> words = read_all<Word>(table.payload);
-  const bool is_over = runtime_.now() > std::max(place.since, place.asked.at) + offers::kAskFor;
-  if (is_over || std::ranges::all_of(words, &Word::is_free) || has_newcomer(place.first_words, words)) {
-    vacating_.judge(place.clearing, words, place.asked);
-    wished_place_.reset();
+  if (place.first_words.empty()) place.first_words = words;
+  // The run itself must not be asked to leave. In a place that is not kept, any new claim may be it.
+  const bool is_won = !std::ranges::equal(place.first_words, words, [&](Word old, Word word) {
+    if (word.is_free() || holder_of(word) == holder_of(old)) return true;
+    if (party < Clearing::kFirstAdd) return holder_of(word) != party;
+    return party == kSpare || (!is_wisher(party) && word.owner().head() != place.head);
+  });
+  const Spot spot{device, place.index};
+  const Clearing seen = is_wisher(party) ? Clearing() : devices_.at(device).words[spot.index];
+  const bool is_kept = seen.groups > 0 && seen.party == party && seen.first() == place.clearing.first();
+  place.has_ended = is_won || (!is_kept && !is_wisher(party)) || !goes_on(device, place, words);
+  if (is_kept) co_await swap(spot, seen, place.has_ended ? Clearing() : seen);
+  if (!place.has_ended) {
+    co_await vacating_.ask(port, place.clearing, is_kept, words, holders_, place.asked);
     co_return;
   }
-  if (place.first_words.empty()) place.first_words = words;
-  co_await vacating_.ask(replicas_.ports()[place.device], place.clearing, false, words, slowness_,
-                         place.asked);
+  vacating_.judge(place.clearing, words, is_won, place.asked);
+  if (is_wisher(party)) co_return;  // its requests still keep their workers off those blocks
+  std::vector<Task<>> retracting;
+  for (const auto& [until, head] : place.asked.requests)
+    retracting.push_back(offers::retract_request(port.reader, port.layout, head, until));
+  for (Task<>& each : retracting) co_await each;
+}
+
+void RunMaker::hear_wish(size_t device, uint64_t word) {
+  Task<>& taking = devices_[device].taking_wish;
+  if (word != 0 && !taking.running())
+    taking = take_wish(device, std::bit_cast<offers::RunWish>(word)).in_background();
+}
+
+Task<> RunMaker::take_wish(size_t device, offers::RunWish wish) {
+  control::ManagerPort& port = replicas_.ports()[device];
+  const Address word = port.layout.header.start + offsetof(ControlHeader, wanted);
+  const Reply taken = co_await port.reader.cas(word, std::bit_cast<uint64_t>(wish), 0);
+  if (won(taken) && wish.is_named == 1 && wish.blocks > 0 && wish.blocks <= kMaxClaimBlocks) {
+    Wish& known = wishes_[wish.head];
+    if (std::exchange(known.blocks, wish.blocks) != wish.blocks) known.devices.reset();
+    known.devices.set(device);
+    known.until = runtime_.now() + kWishLasts;
+  }
+  co_await sleep(runtime_, kBetweenWishes);
 }
 
 }  // namespace tenure::manager

@@ -1,13 +1,15 @@
-// Makes room for one run at a time, among those that wait and fit their shares. It keeps a Clearing for it,
-// and asks those who hold blocks there to free them and not to renew them. Managers agree through that word.
+// Makes room for the runs that wait and fit their shares. It keeps a Clearing for each, and asks those who
+// hold blocks there to free them and not to renew them. The manager that has begun a place tends it, and the
+// others see it on the device.
 //
-// Caches that do not listen empty a place only as they turn over. So while no run waits, a large pool of such
-// caches keeps a spare place ready, and the next run is given that.
-//
-// A run that was refused and does not wait leaves only a wish on the device. While no run has one, a place is
-// chosen and asked for in the same way for that, but is not kept.
+// Two more parties wait in the same way. Caches that do not listen empty a place only as they turn over, so a
+// large pool of them keeps a *spare* one, which the next run is given. And a run that was refused and does
+// not wait leaves a *wish* on the device. Its place is asked for once, and is not kept.
 #pragma once
 
+#include <list>
+
+#include "control/offers/finder.h"
 #include "daemons/manager/vacating.h"
 #include "daemons/manager/water_level.h"
 
@@ -17,66 +19,81 @@ class RunMaker {
  public:
   RunMaker(Runtime& runtime, control::Replicas& replicas) : runtime_(runtime), replicas_(replicas) {}
 
-  // Call it in each round, before the shares are worked out. It takes every run out of `pool` but the one
-  // that has a place, and that place's blocks out of the free ones.
+  // Call it in each round, before the shares are worked out. It takes the runs that have no place out of
+  // `pool`, and the places' blocks out of the free ones.
   void tend(PoolUse& pool);
   // Call it with each poll of a device.
-  void hear_wish(size_t device, BlockCount blocks);
+  void hear_wish(size_t device, uint64_t word);
   // It then needs rounds though room is ample, since only those show who would give blocks back.
-  bool has_wish() const { return wished_place_ || runtime_.now() < wish_until_; }
+  bool has_wish() const;
 
  private:
   using Party = Clearing::Party;
-  static constexpr Duration kFirstPatience = 2s;
-  static constexpr Party kSpare = UINT16_MAX;   // waits like an add, but never claims
-  static constexpr Party kWisher = kSpare - 1;  // a wish does not say whose it is
+  static constexpr Party kFirstWisher = Clearing::kFirstAdd + kMaxHeads;  // a wish names only its head
+  static constexpr Party kSpare = UINT16_MAX;  // waits like an add, but never claims
+  static constexpr bool is_wisher(Party party) { return party >= kFirstWisher && party != kSpare; }
 
   struct Waiter {
-    BlockCount blocks = 0;
-    std::vector<size_t> devices;  // that could have it, those with most free first
+    RunTerms terms;
+    std::vector<size_t> devices;  // that could have it, the best first
     Instant rests_until = Instant::min();
-    Duration patience = kFirstPatience;         // for one more block of its place to come free
+    Duration patience = 2s;                     // for one more block of its place to come free
     std::map<size_t, std::set<Block>> shunned;  // by device: those that did not
     size_t searches = 0;                        // that found no place
   };
+  struct Wish {
+    BlockCount blocks = 0;
+    std::bitset<kMaxDevices> devices;
+    Instant until;
+  };
+  // One that this manager tends.
   struct Place {
-    size_t device = 0;
     Clearing clearing;
+    size_t index = 0;  // of its word, if it is kept
+    Head head{};
     Instant since;
-    Instant seen_at = since;
     Instant gained_at = since;
     BlockCount free = 0;
+    std::vector<Word> first_words{};
     Vacating::Asked asked{};
-    std::vector<Word> first_words{};  // of one that is wished for
+    bool has_ended = false;
+  };
+  struct Device {
+    Clearings words{};  // as last seen
+    DeviceTime time{};
+    Instant seen_at = Instant::min();
+    std::array<BlockCount, kClearings> free{};
+    std::list<Place> places;
+    Task<> taking_wish;
+    Task<> stepping;
+  };
+  struct Spot {
+    size_t device = 0;
+    size_t index = 0;
+    bool operator==(const Spot&) const = default;
   };
 
   void note_waiters(const PoolUse& pool);
-  Task<> step_in_time(std::vector<size_t> devices);
-  Task<bool> step(std::vector<size_t> devices);
-  Task<> follow_standing(std::vector<size_t> devices);
-  std::optional<Party> next_due() const;
-  Task<> choose_next();
-  Task<> take_wish(size_t device, BlockCount blocks);
-  Task<> serve_wish();
-  Future<Reply> read(const Place& place);
-  Task<bool> pass_on_spare(Place& place);  // false if it is in a run's way
-  Task<bool> keep_up(Place& place);        // false if it should be given up
-  Task<> give_up(Place place);
+  void for_each_standing(absl::FunctionRef<void(Spot, Clearing)> visit) const;
+  std::optional<Spot> spot_of(Party party) const;  // the first, if two managers have each begun one
+  bool tends(absl::FunctionRef<bool(Party)> is_it) const;
+  Task<> step_in_time(size_t device);
+  Task<bool> step(size_t device);
+  Task<bool> look(size_t device);
+  Task<> begin(size_t device, Party party);
+  Task<bool> swap(Spot spot, Clearing expected, Clearing next);
+  bool goes_on(size_t device, Place& place, std::span<const Word> words);
+  Task<> keep_up(size_t device, Place& place);
+  Task<> take_wish(size_t device, offers::RunWish wish);
 
   Runtime& runtime_;
   control::Replicas& replicas_;
   std::map<Party, Waiter> waiters_;
-  Slowness slowness_;
+  std::map<Head, Wish> wishes_;
+  std::map<Head, Instant> waited_at_;
+  Holders holders_;
   Vacating vacating_{runtime_};
-  std::optional<Place> place_;
-  Party last_ = 0;                                           // whose turn it was
-  Instant waited_at_ = Instant::min();                       // when a place was last kept for a run
-  std::map<std::pair<size_t, BlockCount>, Instant> wishes_;  // by device and size, until when
-  Instant wish_until_ = Instant::min();
-  Instant wish_rests_until_ = Instant::min();
-  std::optional<Place> wished_place_;
-  std::map<size_t, Task<>> taking_wishes_;
-  Task<> stepping_;
+  std::map<size_t, Device> devices_;
 };
 
 }  // namespace tenure::manager

@@ -9,25 +9,28 @@
 
 namespace tenure::manager {
 
-// By worker, how slowly it lets go of a given block. One that is missing cannot be counted on to.
-using Slowness = std::map<Clearing::Party, unsigned>;
-inline constexpr unsigned kListener = 1;
+// A worker that can be counted on to let go of a given block.
+struct Holder {
+  static constexpr unsigned kListener = 1;
+
+  unsigned slowness = kListener;
+  bool is_owed = false;  // it would lose those values, though its host is below an even share
+};
+using Holders = std::map<Clearing::Party, Holder>;
 
 std::optional<Clearing::Party> holder_of(Word word);
-// Whether the place's party has some of its `words`.
-bool is_won(Clearing place, std::span<const Word> words);
 
 struct RunTerms {
+  Clearing::Party party = 0;
+  Head head{};
   BlockCount blocks = 0;
-  Slowness slowness;
-  std::set<Block> shunned;  // a place must have none of these
+  bool is_rich = false;       // the run would take its host above an even share
+  std::set<Block> shunned{};  // a place must have none of these
 };
 
-// The best among `words`, which begin at the group of `first`, with its cost. It names no party.
-std::optional<std::pair<uint64_t, Clearing>> best_place(Block first, std::span<const Word> words,
-                                                        const RunTerms& terms);
-
 // Reads a bounded part of the table: the emptiest segments, and as many more by chance.
-Task<std::optional<Clearing>> find_place(Channel& channel, const Layout& layout, const RunTerms& terms);
+// The place overlaps none of those that are `taken`.
+Task<std::optional<Clearing>> find_place(Channel& channel, const Layout& layout, RunTerms terms,
+                                         const Holders& holders, std::vector<Clearing> taken);
 
 }  // namespace tenure::manager

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <bit>
 
+#include "control/offers/request.h"
+
 namespace tenure::manager {
 namespace {
 
 constexpr Duration kAskAgain = 1s;
+constexpr Duration kRemind = 250ms;  // listeners, once: a claim that was under way escapes the first request
 constexpr Duration kTimeToLeave = 500ms;
 constexpr unsigned kFreeFailures = 2;
 constexpr Duration kFirstRest = 8s;
@@ -27,9 +30,9 @@ bool Vacating::may_begin(BlockCount blocks) const {
 }
 
 Task<> Vacating::ask(control::ManagerPort& port, Clearing place, bool is_kept, std::span<const Word> words,
-                     const Slowness& slowness, Asked& asked) {
+                     const Holders& holders, Asked& asked) {
   const auto listens = [&](Party worker) {
-    return slowness.contains(worker) && slowness.at(worker) == kListener;
+    return holders.contains(worker) && holders.at(worker).slowness == Holder::kListener;
   };
   std::set<Party> sure;
   std::set<Party> unsure;
@@ -40,7 +43,8 @@ Task<> Vacating::ask(control::ManagerPort& port, Clearing place, bool is_kept, s
   std::set<Party> workers = unsure.empty() ? sure : unsure;
   if (!is_kept) std::erase_if(workers, [&](Party worker) { return asked.workers.contains(worker); });
   const bool widens = !std::ranges::includes(asked.workers, workers);
-  if (workers.empty() || (!widens && runtime_.now() < asked.at + kAskAgain)) co_return;
+  const Duration pause = asked.costs && asked.at == asked.widened_at ? kRemind : kAskAgain;
+  if (workers.empty() || (!widens && runtime_.now() < asked.at + pause)) co_return;
 
   asked.at = runtime_.now();
   if (widens) {
@@ -49,13 +53,26 @@ Task<> Vacating::ask(control::ManagerPort& port, Clearing place, bool is_kept, s
     asked.words.assign(words.begin(), words.end());
     asked.costs = std::ranges::any_of(workers, listens);
   }
-  Task<std::multimap<DeviceTime, Head>> asking =
-      offers::ask_to_vacate(port.reader, port.layout, place, is_kept, std::move(workers));
-  std::multimap<DeviceTime, Head> posted = co_await asking;
-  asked.requests.merge(posted);
+  offers::Request pattern{.first = place.first(),
+                          .count = static_cast<uint32_t>(place.blocks_within(port.layout)),
+                          .wish = offers::Wish::kDefragment,
+                          .cleared = static_cast<uint8_t>(is_kept)};
+  pattern.keep.fill(1);
+  std::map<Head, offers::Request> requests;
+  for (const Party worker : workers) {
+    const auto head = static_cast<Head>(worker / kMaxSlots);
+    requests.try_emplace(head, pattern).first->second.keep[worker % kMaxSlots] = 0;
+  }
+  std::map<Head, Task<Status>> posting;
+  for (auto& [head, request] : requests)
+    posting.emplace(head, offers::post_request(port.reader, port.layout, head, request, kAskFor));
+  for (auto& [head, task] : posting) {
+    const Status status = co_await task;
+    if (status == Status::kOk) asked.requests.emplace(requests.at(head).until, head);
+  }
 }
 
-void Vacating::judge(Clearing place, std::span<const Word> words, const Asked& asked) {
+void Vacating::judge(Clearing place, std::span<const Word> words, bool is_won, const Asked& asked) {
   if (asked.workers.empty() || words.size() != asked.words.size()) return;
   std::set<Party> stayed;
   bool some_left = false;
@@ -66,7 +83,7 @@ void Vacating::judge(Clearing place, std::span<const Word> words, const Asked& a
     if (words[index] == asked.words[index]) stayed.insert(*worker);
   }
   const Instant now = runtime_.now();
-  const bool served = is_won(place, words) || std::ranges::all_of(words, &Word::is_free);
+  const bool served = is_won || std::ranges::all_of(words, &Word::is_free);
   if (served) failures_.erase(size_of(place.blocks()));
   for (const Party worker : asked.workers) {
     if (served || !stayed.contains(worker)) stayers_.erase(worker);

@@ -1,12 +1,10 @@
 // Who is asked to leave a place for a run, and when. Listeners lose what they are asked for, so:
 //
 //  1. They are asked last, once all who might stay have left: those that do not listen, and those that stayed
-//  in
-//     an earlier place.
+//     in an earlier place.
 //  2. Once they have left two places for nothing, runs of that size get ever fewer.
 #pragma once
 
-#include "control/offers/defragmenter.h"
 #include "control/pool/replicas.h"
 #include "daemons/manager/run_place.h"
 
@@ -15,6 +13,8 @@ namespace tenure::manager {
 class Vacating {
  public:
   using Party = Clearing::Party;
+  static constexpr Duration kAskFor = 2s;  // how long a request stands
+
   // What has been asked for one place.
   struct Asked {
     Instant at = Instant::min();
@@ -31,9 +31,9 @@ class Vacating {
   // Call it with each reading of the place. In one that is not kept a worker is asked only once, since it may
   // claim those blocks again.
   Task<> ask(control::ManagerPort& port, Clearing place, bool is_kept, std::span<const Word> words,
-             const Slowness& slowness, Asked& asked);
+             const Holders& holders, Asked& asked);
   // Learns from how the place has ended.
-  void judge(Clearing place, std::span<const Word> words, const Asked& asked);
+  void judge(Clearing place, std::span<const Word> words, bool is_won, const Asked& asked);
 
  private:
   struct Failures {

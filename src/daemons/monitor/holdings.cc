@@ -55,12 +55,12 @@ bool WorkerHoldings::holds(PoolBlock block) const {
 }
 
 Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
-                            AgentTopic topic, BlockCount listable) {
+                            AgentTopic topic, BlockCount listable, uint64_t subject) {
   Runtime& runtime = services.runtime();
   AgentAnswer unanswered{.failure = "it is attached to no device that answers"};
   for (const DeviceIndex device : devices) {
     ServiceRequest question{
-        .id = question_id(topic, runtime.random()), .head = head, .call = ServiceCall::kAsk};
+        .id = question_id(topic, runtime.random(), subject), .head = head, .call = ServiceCall::kAsk};
     AgentAnswer whole;
     std::string& answer = whole.text;
     const Instant deadline = runtime.now() + kAnswerLimit;

@@ -35,7 +35,7 @@ struct AgentAnswer {
 // Asks the host's agent by way of one of `devices`, and waits for an answer that is newer than the call.
 // Its text is empty if it is far larger than one that lists `listable` blocks.
 Task<AgentAnswer> ask_agent(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
-                            AgentTopic topic, BlockCount listable = 0);
+                            AgentTopic topic, BlockCount listable = 0, uint64_t subject = 0);
 Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head,
                             BlockCount pool_blocks);
 

@@ -1,8 +1,11 @@
 #include "daemons/monitor/host_totals.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "daemons/monitor/holdings.h"
+#include "daemons/monitor/namespaces.h"
 
 namespace tenure::monitor {
 namespace {
@@ -10,14 +13,13 @@ namespace {
 // A question wakes every worker of its host.
 constexpr Duration kLeastInterval = 2s;
 constexpr Duration kIntervalPerHost = 30ms;
-// An agent of 0.4.0 has its workers list their blocks for any question, which holds up their claims.
-constexpr Duration kRestAfterFailure = 5min;
 
 }  // namespace
 
 HostTotals HostTotals::in(const nlohmann::json& answer) {
   const nlohmann::json& totals = answer.at("totals");
-  return {totals.at("cache"), totals.at("busy"), std::chrono::system_clock::now()};
+  const Duration age(totals.value("age_ns", int64_t{0}));
+  return {totals.at("cache"), totals.at("busy"), std::chrono::system_clock::now() - age};
 }
 
 Duration TotalsPoll::interval(size_t hosts) {
@@ -29,15 +31,10 @@ std::map<Head, HostTotals> TotalsPoll::latest(const std::shared_ptr<control::Poo
   const Instant now = view->pool.runtime().now();
   std::map<Head, HostTotals> all;
   for (const control::HostSummary& summary : status.hosts) {
-    std::vector<DeviceIndex> attached;
-    for (size_t device = 0; device < status.pool.devices.size(); ++device) {
-      const control::Heads& heads = status.pool.devices[device].heads;
-      if (heads.ok() && heads.of(summary.head).tenancy.is_live()) attached.push_back(DeviceIndex{} + device);
-    }
     Host& host = hosts_[summary.head];
     if (now >= host.due && !host.asking.running()) {
       host.due = now + interval(status.hosts.size());
-      host.asking = ask(view, std::move(attached), summary.head, host);
+      host.asking = ask(view, devices_of(summary.head, status), summary.head, host);
     }
     if (host.totals) all.emplace(summary.head, *host.totals);
   }
@@ -52,7 +49,7 @@ Task<> TotalsPoll::ask(std::shared_ptr<control::PoolView> view, std::vector<Devi
   try {
     if (answer.failure.empty()) host.totals = HostTotals::in(nlohmann::json::parse(answer.text));
   } catch (const nlohmann::json::exception&) {
-    host.due += kRestAfterFailure;
+    spdlog::debug("head {} answered with no totals", raw(head));
   }
 }
 

@@ -14,7 +14,7 @@ struct HostTotals {
 
   std::map<std::string, std::map<std::string, uint64_t>> cache;  // by namespace and event
   std::map<size_t, uint64_t> busy;                               // by device
-  DeviceTime at;                                                 // on the wall clock
+  DeviceTime at;                                                 // when they were counted, on the wall clock
 };
 
 class TotalsPoll {

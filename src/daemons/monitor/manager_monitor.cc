@@ -7,6 +7,7 @@
 #include "daemons/monitor/from_disk.h"
 #include "daemons/monitor/mirror.h"
 #include "daemons/monitor/monitor.h"
+#include "daemons/monitor/namespaces.h"
 #include "daemons/monitor/periodic_check.h"
 #include "daemons/monitor/picture.h"
 #include "daemons/monitor/removed_devices.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Duration kMirrorPeriod = 100ms;  // that of the manager's polls
 constexpr Duration kStatusLimit = 2s;
+constexpr Duration kListingLimit = 300ms;  // after which a scrape gets the namespaces' last figures
 constexpr Duration kRest = 200ms;
 // Following smaller changes of a clock's offset would only make events swap places.
 constexpr Duration kClockNoise = 500ms;
@@ -47,12 +49,16 @@ class ManagerSite {
   Task<Page> scrape() {
     Picture picture = co_await look();
     picture.findings = leak_check_.latest(view_->config, view_->key);
+    auto listing = namespaces_.latest(view_, picture.status, kListingLimit);
+    picture.namespaces = co_await listing;
     co_return to_metrics(picture);
   }
 
   Task<Page> page_data() {
     Picture picture = co_await look();
     picture.totals = totals_.latest(view_, picture.status);
+    auto listing = namespaces_.latest(view_, picture.status, 0s);
+    picture.namespaces = co_await listing;
     co_return to_page_data(picture);
   }
 
@@ -70,8 +76,7 @@ class ManagerSite {
     view->pool.forgo_overtime();
     picture.status = co_await control::read_summary(*view, kStatusLimit);
     // A manager's own file need not have the latest members.
-    for (control::DeviceSummary& device : picture.status.devices) device.former_members.clear();
-    for (control::HostSummary& host : picture.status.hosts) host.is_shut_out = false;
+    for (control::HostSummary& host : picture.status.hosts) host.file_differs = false;
     std::vector<control::Heads> heads;
     for (const control::DeviceStatus& device : picture.status.pool.devices) {
       heads.push_back(device.heads);
@@ -96,6 +101,7 @@ class ManagerSite {
   std::shared_ptr<control::PoolView> view_;
   PoolMapper mapper_;
   TotalsPoll totals_;
+  NamespacePoll namespaces_;
   std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer
   PeriodicLeakCheck leak_check_;
 };

@@ -8,6 +8,8 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr ptrdiff_t kNamespacesOnPage = 100;
+
 // The causes that a head's record can have.
 constexpr std::array kCauses = {FenceCause::kSilence, FenceCause::kOperator,   FenceCause::kBan,
                                 FenceCause::kReclaim, FenceCause::kReattached, FenceCause::kKeyRevoked,
@@ -110,6 +112,38 @@ void add_history(Metrics& metrics, const History& history) {
                     history.fence_to_free);
 }
 
+void add_namespaces(Metrics& metrics, const Json& listing) {
+  // The counts are gauges too, since a sum falls when a host does not answer.
+  static constexpr std::array<std::pair<const char*, Metric>, 9> kFields = {{
+      {"values", {"namespace_values", "Values in the namespace, on the hosts that answer."}},
+      {"bytes", {"namespace_bytes", "The size of those values."}},
+      {"coldest_s",
+       {"namespace_coldest_seconds", "Since the last use of the one that has been idle longest."}},
+      {"hits", {"namespace_hits", "Gets that have hit, on the hosts that answer."}},
+      {"misses", {"namespace_misses", "Gets that have missed there."}},
+      {"evictions", {"namespace_evictions", "Values that have been evicted there."}},
+      {"limit", {"namespace_limit_bytes", "The namespace's limit, if it has one."}},
+      {"floor", {"namespace_floor_bytes", "Its floor, if it has one."}},
+      {"max_age_s", {"namespace_max_age_seconds", "Its greatest age, if it has one."}},
+  }};
+  for (const Json& row : listing["namespaces"]) {
+    const Labels labels{{"cache_namespace", row["name"]}, {"scope", row["shared"] ? "shared" : "private"}};
+    for (const auto& [field, metric] : kFields) {
+      if (!row[field].is_null()) metrics.gauge(metric, labels, row[field].get<double>());
+    }
+  }
+  metrics.gauge({"namespace_unanswered_hosts", "Hosts that the namespaces' figures leave out."}, {},
+                listing["unanswered"].size());
+}
+
+Json busiest_of(const Json& listing) {
+  const Json& all = listing["namespaces"];
+  return {
+      {"busiest", Json(all.begin(), all.begin() + std::min<ptrdiff_t>(std::ssize(all), kNamespacesOnPage))},
+      {"count", all.size()},
+      {"unanswered", listing["unanswered"]}};
+}
+
 double seconds(DeviceTime time) { return time.time_since_epoch() / 1.0s; }
 
 Json map_of(const PoolMap& survey) {
@@ -165,6 +199,7 @@ Page to_metrics(const Picture& picture) {
   }
   add_daemons(metrics, picture.status);
   add_history(metrics, picture.history);
+  if (picture.namespaces) add_namespaces(metrics, *picture.namespaces);
   if (picture.survey) {
     metrics.gauge({"largest_free_extent_blocks", "The longest run of free blocks on any device."}, {},
                   picture.survey->largest_free);
@@ -199,6 +234,11 @@ Page to_page_data(const Picture& picture) {
   for (const History::LossEvent& loss : picture.history.losses) {
     losses.push_back({{"at", wall(loss.device, loss.at)}, {"device", loss.device}, {"lost", loss.lost}});
   }
+  Json removals = Json::array();
+  for (size_t device = 0; device < picture.status.devices.size(); ++device) {
+    if (const std::optional<DeviceTime> at = picture.status.pool.policy.removed_at(device))
+      removals.push_back({{"at", seconds(*at)}, {"device", device}});
+  }
   Json last_rejections = Json::array();
   for (const History::Device& device : picture.history.devices)
     last_rejections.push_back(control::or_null(device.rejections));
@@ -209,9 +249,11 @@ Page to_page_data(const Picture& picture) {
                      {"map", picture.survey ? map_of(*picture.survey) : Json()},
                      {"problems", control::find_problems(picture.status)},
                      {"meters", meters_of(picture)},
+                     {"namespaces", picture.namespaces ? busiest_of(*picture.namespaces) : Json()},
                      {"hosts_asked_every_s", in_seconds(TotalsPoll::interval(picture.status.hosts.size()))},
                      {"last_rejections", std::move(last_rejections)},
                      {"losses", std::move(losses)},
+                     {"removals", std::move(removals)},
                      {"fences", std::move(fences)},
                      {"rejections", std::move(rejections)}};
   return {agent::dump(data), "application/json"};

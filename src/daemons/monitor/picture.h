@@ -13,10 +13,11 @@ struct Picture {
   control::Summary status;
   History history;
   std::map<Head, HostTotals> totals;
-  std::shared_ptr<const PoolMap> survey;     // may be null
-  std::shared_ptr<const Findings> findings;  // likewise
-  DeviceTime now;                            // on the wall clock, when the reading began
-  std::vector<Duration> clock_offsets;       // by device: what turns its time into the wall clock's
+  std::shared_ptr<const PoolMap> survey;             // may be null
+  std::shared_ptr<const Findings> findings;          // likewise
+  std::shared_ptr<const nlohmann::json> namespaces;  // likewise; see list_namespaces
+  DeviceTime now;                                    // on the wall clock, when the reading began
+  std::vector<Duration> clock_offsets;               // by device: what turns its time into the wall clock's
 };
 
 Page to_metrics(const Picture& picture);

@@ -8,6 +8,8 @@
 // formats that are compiled.
 #define APPEND(format, ...) (out = fmt::format_to(out, FMT_COMPILE(format) __VA_OPT__(, ) __VA_ARGS__))
 
+#include "core/protocol/clearing.h"
+
 namespace tenure::log {
 namespace {
 
@@ -19,6 +21,8 @@ struct AreaOffset {
 AreaOffset place_of(const Record& record, const Layout& layout) {
   const Address address{record.address};
   if (address < layout.header.start) return {"data", record.address % kBlockBytes};
+  if (const auto more = more_clearings(layout); more.contains(address))
+    return {"clearings", record.address - raw(more.start)};
   AreaOffset place{"nowhere", record.address};
   layout.with_region_at(address, [&](std::string_view area, const auto& region) {
     place = {area, record.address - raw(region.start)};

@@ -46,6 +46,7 @@ Blocks blocks_of(const Record& record, const Source& source) {
 Search::Coverage Search::add(DeviceIndex index, const Place& place, bool is_removed) {
   Reader traffic(place);
   Coverage coverage{.caught_up = traffic.catch_up(traffic.now())};
+  if (!traffic.has_writer()) coverage.ends_at = traffic.through();
   const DeviceInfo& device = traffic.device();
   Source& source = sources_.emplace_back(
       Source{index, device.first_block, Layout(device.blocks), {}, hosts_, traffic.wall_lead()});

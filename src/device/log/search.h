@@ -62,8 +62,9 @@ class Search {
 
   // How much of what the query asks for a log can give.
   struct Coverage {
-    bool caught_up = false;               // it had, or soon got, all that came before this moment
-    std::optional<DeviceTime> kept_from;  // earlier records that the query wants have been overwritten
+    bool caught_up = false;                  // it had, or soon got, all that came before this moment
+    std::optional<DeviceTime> kept_from;     // earlier records that the query wants have been overwritten
+    DeviceTime ends_at = DeviceTime::max();  // unless a device is still writing it
   };
 
   // Gives the generation of each head's present key. It is called only for a device that has stopped or is

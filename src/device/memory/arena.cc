@@ -297,13 +297,14 @@ bool Arena::grow() {
 }
 
 // One caller writes several times faster than one thread gets memory, so a large shortfall takes several.
+// They yield after each chunk, or a lane on the same core would wait for milliseconds.
 bool Arena::refill(uint64_t missing) {
   const auto grow_some = [this](uint64_t chunks) {
-    while (chunks > 0 && grow()) --chunks;
+    for (; chunks > 0 && grow(); --chunks) std::this_thread::yield();
     return chunks == 0;
   };
-  static const uint64_t kMostThreads = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
-  std::vector<std::jthread> helpers(std::clamp<uint64_t>(missing / kChunksPerRefill, 1, kMostThreads) - 1);
+  const uint64_t most = std::clamp(limits_.cores / 2, 1U, 8U);
+  std::vector<std::jthread> helpers(std::clamp<uint64_t>(missing / kChunksPerRefill, 1, most) - 1);
   for (std::jthread& helper : helpers) helper = std::jthread(grow_some, kChunksPerRefill);
   return grow_some(std::min(missing, kChunksPerRefill));
 }

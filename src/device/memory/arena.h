@@ -26,6 +26,7 @@ class Arena {
   struct Limits {
     uint64_t budget = 0;  // bytes, or 0 for no limit. The indexes of whole blocks are allowed on top
     uint64_t ready = 0;   // bytes to keep ready at all times
+    unsigned cores = 1;   // half of which may get that memory at once
     uint64_t spared = 0;  // the arena neither hands out nor discards what lies before this offset
     uint64_t count_first = UINT64_MAX;  // an arena that reaches no further is counted before it serves
     uint64_t* extent = nullptr;         // where the next server finds how many chunks it reaches

@@ -1,12 +1,11 @@
 #include "device/memory/cache_area.h"
 
-#include <sodium.h>
-
-#include "core/protocol/clear_epochs.h"
 #include "core/protocol/offer_body.h"
 
 namespace tenure::device {
 namespace {
+
+constexpr Duration kErasureWaits = 5s;  // a keeper asks every 2 s
 
 Identity identity_of(const Caller& who) {
   return {.incarnation = who.incarnation,
@@ -30,7 +29,9 @@ CacheArea::CacheArea(const Memory& memory, Staging& staging, const ControlArea& 
       gate_(gate),
       members_(members),
       words_(memory.map(memory.plan().cache_area)),
-      pages_(memory.plan().cache_area.bytes / kPageBytes) {}
+      pages_(memory.plan().cache_area.bytes / kPageBytes) {
+  newcomers_.set();  // no hint could be published while the server was away
+}
 
 uint64_t* CacheArea::word_at(Address address) {
   const uint64_t offset = offset_of(address);
@@ -74,7 +75,10 @@ Status CacheArea::load(const Call& call, const Range& range, std::span<std::byte
   const Status status = call.verdict(members_.has(call.caller));
   staging_.note(call, call.record(Op::kLoad, status, raw(range.address), range.length));
   if (status == Status::kOk && memory_.layout().keepers.contains(range.address)) {
-    Answer(out).append(roll());
+    const std::array both = rolls();
+    std::ranges::copy(
+        bytes_of(both).subspan(raw(range.address) - raw(memory_.layout().keepers.start), out.size()),
+        out.begin());
     return status;
   }
   for (Answer words(out); status == Status::kOk && words.size() < out.size();)
@@ -82,10 +86,16 @@ Status CacheArea::load(const Call& call, const Range& range, std::span<std::byte
   return status;
 }
 
-void CacheArea::enrol(const Caller& keeper) {
+void CacheArea::enrol(const Caller& keeper, bool reports) {
   const MutexLock lock(enrolling_);
-  if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk)
-    memory_.tokens(keeper.head).keeper = keeper;
+  if (gate_.check_tenancy(identity_of(keeper)).status != Status::kOk) return;
+  newcomers_[raw(keeper.head)] = reports && (newcomers_[raw(keeper.head)] || !is_on_the_roll(keeper.head));
+  memory_.tokens(keeper.head).keeper = keeper;
+}
+
+Status CacheArea::tell_membership(const Call& call, bool hears) const {
+  const bool holds_up = hears && call.now < erasure_waits_until_.load();
+  return call.verdict(members_.has(call.caller), holds_up ? Status::kNotOwner : Status::kMismatch);
 }
 
 bool CacheArea::awaits_next_keeper(Head head) const {
@@ -104,39 +114,30 @@ bool CacheArea::awaits_next_keeper(Head head) const {
 }
 
 // A keeper gives before it ends, and the next enrols before it accepts. So the order of these looks matters.
-KeeperRoll CacheArea::roll() {
-  KeeperRoll roll{};
-  const MutexLock lock(enrolling_);
-  for (Head head{}; raw(head) < get(memory_.superblock().heads_backed); head = head + 1) {
-    Caller& keeper = memory_.tokens(head).keeper;
-    if (!keeper.is_attached()) continue;
-    if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk || awaits_next_keeper(head)) {
-      roll[raw(head) / 64] |= uint64_t{1} << raw(head) % 64;
-    } else {
-      keeper.incarnation = {};  // or other workers' offers would bring it back
-    }
-  }
-  return roll;
+bool CacheArea::is_on_the_roll(Head head) {
+  Caller& keeper = memory_.tokens(head).keeper;
+  if (!keeper.is_attached()) return false;
+  if (gate_.check_tenancy(identity_of(keeper)).status == Status::kOk || awaits_next_keeper(head)) return true;
+  keeper.incarnation = {};  // or other workers' offers would bring it back
+  return false;
 }
 
-void CacheArea::note_restore(Head witness, DeviceTime now) {
-  if (!members_.has({.head = witness, .role = Role::kWorker})) return;
-  std::call_once(restored_, [&] {
-    const Region<ClearEpoch>& epochs = memory_.layout().clear_epochs;
-    const uint64_t draw = randombytes_random();
-    for (uint64_t at = 0; at < epochs.count; ++at) {
-      uint64_t* const word = word_at(epochs.at(at));
-      if (word == nullptr || get(*word) == 0) continue;
-      const SpinGuard guard(lock_of(epochs.at(at)));
-      put(*word, raw(epoch_after(ClearEpoch{get(*word)}, now, draw)));
-    }
-  });
+std::array<KeeperRoll, 2> CacheArea::rolls() {
+  std::array<KeeperRoll, 2> rolls{};
+  const MutexLock lock(enrolling_);
+  for (Head head{}; raw(head) < get(memory_.superblock().heads_backed); head = head + 1) {
+    if (!is_on_the_roll(head)) continue;
+    rolls[0][raw(head) / 64] |= uint64_t{1} << raw(head) % 64;
+    if (newcomers_[raw(head)]) rolls[1][raw(head) / 64] |= uint64_t{1} << raw(head) % 64;
+  }
+  return rolls;
 }
 
 bool CacheArea::allows(const Caller& caller, const Cas& cas) const {
   if (memory_.layout().clear_epochs.contains(cas.address))
     return cas.desired >= cas.expect && cas.desired <= raw(kLastClearEpoch);
-  return cas.desired == 0 || CacheHint(cas.desired).head() == caller.head;
+  return cas.desired == 0 || memory_.layout().keepers.contains(cas.address) ||
+         CacheHint(cas.desired).head() == caller.head;
 }
 
 void CacheArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses) {
@@ -146,6 +147,13 @@ void CacheArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& m
   };
   const Status verdict = call.verdict(members_.has(call.caller) && allows(call.caller, cas));
   if (verdict != Status::kOk) return note(verdict, 0);
+  if (memory_.layout().keepers.contains(cas.address)) {
+    note(Status::kOk, 0);
+    if (cas.desired != 0) return erasure_waits_until_.store(call.now + kErasureWaits);
+    const MutexLock lock(enrolling_);
+    newcomers_.reset(raw(call.caller.head));
+    return;
+  }
   if (word_at(cas.address) == nullptr && cas.expect == 0 && cas.desired != 0 && !back(cas.address, call.now))
     return note(Status::kNoMemory, 0);
   const SpinGuard guard(lock_of(cas.address));

@@ -1,8 +1,9 @@
-// The pool-wide cache's epochs and hints, and its roll of keepers. A page gets its memory when a member first
-// changes it. Where a hint was refused that memory, the page's buckets have a flag for every key.
+// The pool-wide cache's old epochs and its hints, and its roll of keepers. A page gets its memory when a
+// member first changes it. Where a hint was refused that memory, the page's buckets have a flag for every
+// key.
 #pragma once
 
-#include <mutex>
+#include <bitset>
 
 #include "core/base/mutex.h"
 #include "device/memory/control_area.h"
@@ -22,9 +23,10 @@ class CacheArea {
   void swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses);
   // Its host is on the roll while that worker lives, and then while it may have left its blocks to the next.
   // So it is if it has ceased to be a member, since it may become one again.
-  void enrol(const Caller& keeper);
-  // That host has shown that the memory was restored. It may have lost a clear, so every epoch is raised.
-  void note_restore(Head witness, DeviceTime now);
+  // A host that joins the roll is a newcomer, until a keeper that `reports` says that its hints are here.
+  void enrol(const Caller& keeper, bool reports);
+  // The answer to an empty CAS. A non-member that `hears` it is told if an erasure has just failed.
+  Status tell_membership(const Call& call, bool hears) const;
 
  private:
   enum class Page : uint8_t { kUnseen, kBlank, kRefused, kBacked };
@@ -37,7 +39,8 @@ class CacheArea {
   [[nodiscard]] bool back(Address address, DeviceTime now);
   bool allows(const Caller& caller, const Cas& cas) const;
   bool awaits_next_keeper(Head head) const;
-  KeeperRoll roll();
+  bool is_on_the_roll(Head head);
+  std::array<KeeperRoll, 2> rolls();  // of all, and of the newcomers
   SpinLock& lock_of(Address address) { return locks_[raw(address) / sizeof(HintBucket) % locks_.size()]; }
 
   const Memory& memory_;
@@ -48,9 +51,10 @@ class CacheArea {
   const Mapping words_;
   const SparseArray<Page> pages_;
   std::array<SpinLock, 256> locks_;  // so that a CAS's record can come before its effect
-  std::once_flag restored_;          // since a restore takes a start
   Mutex backing_;                    // for every page's way on from kBlank
-  Mutex enrolling_;                  // for every head's keeper
+  std::atomic<DeviceTime> erasure_waits_until_{};
+  Mutex enrolling_;  // for every head's keeper
+  std::bitset<kMaxHeads> newcomers_ ABSL_GUARDED_BY(enrolling_);
 };
 
 }  // namespace tenure::device

@@ -7,7 +7,7 @@ namespace tenure::device {
 namespace {
 
 TEST(CacheArea, AHintTakesOnlySpareMemoryAndAClearNeedsNone) {
-  Rig rig({.members = {{Head{0}, 0}, {Head{1}, 0}}});
+  Rig rig({.members = first_members(2)});
   const Client member = rig.worker(0);
   const Region<HintBucket>& hints = rig.layout.cache_hints;
   const uint64_t own = CacheHint().followed_by(0, Head{0}, kStart).bits();
@@ -20,7 +20,7 @@ TEST(CacheArea, AHintTakesOnlySpareMemoryAndAClearNeedsNone) {
 }
 
 TEST(CacheArea, AHintThatGetsNoMemoryLeavesAFlagUntilItIsPublishedAgain) {
-  Rig rig({.members = {{Head{0}, 0}}});
+  Rig rig({.members = first_members(1)});
   Client member = rig.worker(0);
   const Region<HintBucket>& hints = rig.layout.cache_hints;
   const auto is_flagged = [&](Address bucket) {
@@ -43,7 +43,7 @@ TEST(CacheArea, AHintThatGetsNoMemoryLeavesAFlagUntilItIsPublishedAgain) {
 
 TEST(CacheArea, AdmitsOnlyTheListedHolderOfAHeadThoughItHasMissedTheRevocations) {
   for (const uint32_t holder : {0, 1, 2}) {
-    Rig rig({.members = {{Head{0}, 1}}});
+    Rig rig({.members = first_members(1, 1)});
     Identity agent{.key_generation = holder * kGenerationsPerHolder, .role = Role::kAgent};
     ASSERT_EQ(rig.connect(agent).command(Op::kAttach, Attach{rig.record(0).tenancy, 1}), Status::kOk);
     agent.incarnation = rig.record(0).tenancy.number();

@@ -4,6 +4,7 @@
 
 #include "device/memory/piece.h"
 #include "device/memory/testing.h"
+#include "device/memory/testing_image.h"
 
 namespace tenure::device {
 namespace {
@@ -50,6 +51,16 @@ TEST_F(CapacityTest, ABlockThatWasPromisedItsMemoryCountsInFullPastAFallenCapaci
   EXPECT_EQ(alice.batch(passing(alice.holder(), 0, 4)).misses().size(), 3);
   ASSERT_EQ(release(alice, 7), Status::kOk);
   EXPECT_EQ(claim(alice, 1), Status::kOk);
+}
+
+// As 0.5.0 left it.
+TEST_F(CapacityTest, PromisedBlocksCountInFullInAMemoryThatKeptNoNumberOfThem) {
+  ASSERT_EQ(claim(alice, 5, 3), Status::kOk);
+  set_budget(4);
+  device.reset();
+  write_into(options.memory, offsetof(Superblock, promised), bytes_of(uint64_t{0}));
+  restart();
+  EXPECT_EQ(header().free, 1);
 }
 
 TEST_F(CapacityTest, ARestartTellsPromisedBlocksFromOvercommittedOnes) {

@@ -1,13 +1,6 @@
 #include "device/memory/catch_up.h"
 
 namespace tenure::device {
-namespace {
-
-// Names no server, and yields to any name that a manager has. The move's own founding would let a policy that
-// begins from nothing pass for the one that was lost.
-constexpr Setting kMovedAway(0, 1, 0);
-
-}  // namespace
 
 CatchUp::CatchUp(Memory& memory, const ControlArea& control, Staging& staging, const DeviceOptions& options)
     : memory_(memory),
@@ -17,7 +10,6 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, Staging& staging, c
       is_in_a_pool_(options.server != ServerName{}),
       name_(memory.layout().servers.at(raw(options.index))),
       ring_(options.ring),
-      earlier_(options.displacement),
       own_(options.server),
       chance_(raw(options.id_if_new)) {
   if (is_in_a_pool_ && memory.superblock().served_as != ServerName{}) own_ = memory.superblock().served_as;
@@ -25,8 +17,6 @@ CatchUp::CatchUp(Memory& memory, const ControlArea& control, Staging& staging, c
   roll_.readiness = Readiness::kCaughtUp;
   word_at(DeviceFile::kOffset) = std::bit_cast<uint64_t>(options.file);
   word_at(DeviceFile::kDialledOffset) = 0;
-  if (Setting& name = memory.at<Setting>(name_); name == Setting() && earlier_ != Displacement())
-    name = kMovedAway;
   if (is_in_a_pool_) ask();
 }
 
@@ -69,15 +59,6 @@ void CatchUp::set_file(DeviceFile file) {
   review();
 }
 
-// A merge raises the founding after the settings, so this reads it before.
-Displacement CatchUp::displacement() const {
-  const uint64_t founded = get(memory_.header().managers[ControlHeader::kFounded]);
-  const Setting name = get(memory_.at<Setting>(name_));
-  if (name == kMovedAway) return earlier_;
-  return readiness_ == Readiness::kUnnamed && is_of_a_move(name) ? Displacement{founded, name}
-                                                                 : Displacement();
-}
-
 uint64_t& CatchUp::word_at(size_t offset) const {
   return memory_.at<uint64_t>(memory_.layout().header.start + offset);
 }
@@ -102,7 +83,7 @@ bool CatchUp::is_named(Setting name) const {
          (named != ServerName{} && named == memory_.superblock().served_as);
 }
 
-// Its file alone is not enough: that may have the address of the server that is to follow this one.
+// Its file alone is not enough: that may have the address of another machine, by mistake.
 void CatchUp::follow_address() {
   const ServerName listed = file().address;
   if (listed == ServerName{} || listed == own_ || get(word_at(DeviceFile::kDialledOffset)) != raw(listed))
@@ -119,17 +100,13 @@ void CatchUp::ask() {
   put(roll_.question, asked_);
 }
 
-// It raises the author and not the counter, so that any move outranks this.
 void CatchUp::take_name(Setting held) {
   const std::lock_guard lock(control_.lock_of(name_));
   Setting& name = memory_.at<Setting>(name_);
   if (get(name) != held) return;  // that CAS is reviewed next
   // A device's first memory finds no name.
   if (held != Setting() && memory_.superblock().served_as == ServerName{}) staging_.note_lost_memory();
-  if (held.value() != raw(own_)) {
-    const Setting same(std::max(held.counter(), 1U), held.author(), raw(own_));
-    put(name, std::bit_cast<Setting>(same.bits() + Setting(0, 1, 0).bits()));
-  }
+  if (held.value() != raw(own_)) put(name, renamed(held, own_));
   put(memory_.superblock().served_as, own_);
   show(Readiness::kCaughtUp);
 }

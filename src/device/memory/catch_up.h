@@ -22,7 +22,6 @@ class CatchUp {
   void review();
   // Safe from any thread.
   void set_file(DeviceFile file);
-  Displacement displacement() const;  // likewise
 
  private:
   uint64_t& word_at(size_t offset) const;
@@ -41,7 +40,6 @@ class CatchUp {
   const bool is_in_a_pool_;
   const Address name_;
   const std::function<void(std::optional<Head>)> ring_;
-  const Displacement earlier_;  // from before this start
   std::atomic<Readiness> readiness_ = Readiness::kCaughtUp;
   alignas(kLineBytes) std::mutex reviewing_;
   std::atomic<DeviceTime> first_call_{};

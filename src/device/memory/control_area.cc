@@ -112,7 +112,7 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   Status status = call.verdict(may_store(call.caller, memory_.layout(), range.address, range.length));
   if (status == Status::kOk && !memory_.back(range.address, range.length)) status = Status::kNoMemory;
   if (log(call, Op::kStore, status, range) != Status::kOk) return status;
-  copy_in(call, range.address, bytes);
+  bool is_news = copy_in(call, range.address, bytes);
   if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
     note_beat(call);
   }
@@ -123,7 +123,9 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
     WorkerRecord told;
     copy_out(record, room_of(told));
     if (told.has(WorkerRecord::kDenied)) put(memory_.head(call.caller.head).wanted_at, call.now);
+    is_news = told.mood() == WorkerRecord::Mood::kBusy;
   }
+  if (is_news) news_.note(range.address, range.length);
   return status;
 }
 
@@ -140,15 +142,17 @@ void ControlArea::note_beat(const Call& call) {
   put(record.heard_at, call.now);
 }
 
-void ControlArea::copy_in(const Call& call, Address address, ByteView bytes) {
+bool ControlArea::copy_in(const Call& call, Address address, ByteView bytes) {
   const Address grace = memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, grace_until);
   const Address end = address + bytes.size();
+  bool changes = false;
   for (Address at = word_below(address); at < end; at = at + kWordBytes) {
     const uint64_t start = raw(std::max(at, address));
     const std::lock_guard lock(lock_of(at));
     uint64_t word = get(memory_.at<uint64_t>(at));
     std::memcpy(reinterpret_cast<std::byte*>(&word) + (start - raw(at)), &bytes[start - raw(address)],
                 raw(std::min(end, at + kWordBytes)) - start);
+    changes |= word != get(memory_.at<uint64_t>(at));
     if (at == grace) {
       DeviceTime& until = memory_.at<DeviceTime>(at);
       put(until, grace_given(call, get(until), std::bit_cast<DeviceTime>(word)));
@@ -156,6 +160,7 @@ void ControlArea::copy_in(const Call& call, Address address, ByteView bytes) {
       put(memory_.at<uint64_t>(at), word);
     }
   }
+  return changes;
 }
 
 // Each body is read under its offer's lock, since clearing the offer gives its memory to another.
@@ -211,6 +216,7 @@ void ControlArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer&
   const Status status = log(call, Op::kCas, judge(call, cas, seen), {cas.address, 1});
   if (status != Status::kOk) return misses.append(Miss{.index = index, .status = status, .seen = seen});
   put(memory_.at<uint64_t>(cas.address), cas.desired, std::memory_order_seq_cst);  // a drain may follow
+  if (cas.desired != seen) news_.note(cas.address, kWordBytes);
 
   const Layout& layout = memory_.layout();
   if (!layout.offers.contains(cas.address)) return;

@@ -10,8 +10,8 @@ namespace tenure::device {
 
 class ControlArea {
  public:
-  ControlArea(Memory& memory, Staging& staging, Census& census, Data& bodies)
-      : memory_(memory), staging_(staging), census_(census), bodies_(bodies) {}
+  ControlArea(Memory& memory, Staging& staging, Census& census, Data& bodies, NewsDesk& news)
+      : memory_(memory), staging_(staging), census_(census), bodies_(bodies), news_(news) {}
 
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   Status store(const Call& call, const Range& range, ByteView bytes);
@@ -35,7 +35,7 @@ class ControlArea {
 
   void copy_backed(Address address, std::span<std::byte> out) const;
   void note_beat(const Call& call);
-  void copy_in(const Call& call, Address address, ByteView bytes);
+  bool copy_in(const Call& call, Address address, ByteView bytes);  // whether that changed anything
   Status store_body(const Call& call, const Range& range, ByteView bytes);
   Status judge(const Call& call, const Cas& cas, uint64_t seen);
   uint64_t word_at(Address address) const;
@@ -45,6 +45,7 @@ class ControlArea {
   Staging& staging_;
   Census& census_;
   Data& bodies_;
+  NewsDesk& news_;
   SparseArray<LineLock> line_locks_{kLineLocks};
   // Apart from the others, because an access to an offer's body holds one for long.
   SparseArray<SpinLock> offer_locks_{size_t{kMaxHeads} * kOffersPerHead};

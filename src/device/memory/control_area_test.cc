@@ -96,6 +96,20 @@ TEST_F(ControlAreaTest, OnlyManagersStoreFigures) {
   EXPECT_EQ(alice.read<NarrowFigures>(last).leave, 5);
 }
 
+TEST_F(ControlAreaTest, OnlyManagersRaiseRulesAndAHostStoresOnlyItsOwnStakes) {
+  const Address limit = layout.rules.at(kMaxRuled - 1) + offsetof(RulesRecord, rules);
+  EXPECT_EQ(alice.swap(limit, 0, 2), kDenied);
+  EXPECT_EQ(alice.store(limit, uint64_t{2}), kDenied);
+  EXPECT_EQ(alice.store(layout.header.start + RulesFront::kOffset, uint64_t{0}), kDenied);
+  EXPECT_EQ(manager.swap(limit, 0, 2), kOk);
+  EXPECT_EQ(manager.swap(limit, 2, 1), kDenied);
+  EXPECT_EQ(alice.store(layout.stakes.at(0), uint64_t{7}), kOk);
+  EXPECT_EQ(giver.store(layout.stakes.at(0), uint64_t{1}), kDenied);
+  EXPECT_EQ(alice.store(layout.stakes.at(0) + 8, std::string(sizeof(Stakes), 'x')), kDenied);
+  EXPECT_EQ(giver.read<StakesFront>(layout.stakes.at(0)).version, 7);
+  EXPECT_EQ(giver.read<StakesFront>(layout.stakes.at(kMaxHeads - 1)).version, 0);
+}
+
 TEST_F(ControlAreaTest, StoreThatStraysPastItsOwnFieldsLandsNoByte) {
   const Address beat = layout.heads.at(0) + offsetof(HeadRecord, beat);
   EXPECT_EQ(agent.store(beat, std::string(17, 'x')), kDenied);

@@ -14,7 +14,7 @@ namespace {
 // What a channel keeps. Copying it is copying its process.
 struct Party {
   Admission dial(Rig& rig, DeviceTime began) {
-    const Admission admission = rig.device->admit(Lane{}, identity, began, {greeting, began});
+    Admission admission = rig.device->admit(Lane{}, identity, began, {greeting, began});
     if (admission.status != Status::kOk) return admission;
     greeting.last = {admission.welcome.token};
     greeting.milestone = admission.welcome.milestone;
@@ -312,12 +312,6 @@ TEST_F(Testifying, AfterARestartWorkersAndSlotsWaitForItAndLoseNothing) {
   ASSERT_EQ(testify(), Status::kOk);
   EXPECT_EQ(redial(worker_).status, Status::kOk);
   EXPECT_EQ(agent.send(Op::kOpenSlot, bytes_of(next)).status(), Status::kOk);
-}
-
-TEST_F(Testifying, NobodyWaitsForAnAgentThatCannot) {
-  rig_.open(later());
-  rig_.device->admit(Lane{}, agent_.identity, later(), {.features = {}});
-  EXPECT_EQ(redial(worker_).status, Status::kOk);
 }
 
 TEST_F(Testifying, ALostAnswerEndsTheIncarnationThoughItsSlotHasBeenFencedSince) {

@@ -122,7 +122,7 @@ TEST_F(CrashTest, ASweepFreesWholeRunsAndTheNextOneFreesTheRest) {
 }
 
 TEST_F(CrashTest, RunOfRenewalsBlanksAndRaisesEachGenerationOnce) {
-  ASSERT_EQ(claim(alice, 1), kOk);  // so that the generations differ, and one block has a kept page
+  ASSERT_EQ(claim(alice, 1), kOk);  // so that the generations differ, and one block is blank
   const Outcomes outcomes =
       kill_everywhere(alice, Op::kCas, bytes_of_all(passing(alice.holder(), 0, 3)), [&] {
         const Client holder = after.connect(alice.identity());

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "device/memory/piece.h"
+#include "device/memory/memory.h"
 #include "device/memory/testing.h"
 
 namespace tenure::device {
@@ -214,8 +214,8 @@ TEST_F(DataTest, PagesThatOneLaneFreedServeAnotherAtTheBudget) {
   for (uint32_t i = 500; i < 1000; ++i) ASSERT_EQ(alice.on(1).store(block(i), "second"), kOk);
 }
 
-// Blocks 0 to 3 have a page, an index of pages, an index of chunks and a kept page. The last server had also
-// just freed a whole block.
+// Blocks 0 to 3 have a page, an index of pages, an index of chunks and a page that 0.5.1 has kept. The last
+// server had also just freed a whole block.
 class CountTest : public DataTest {
  protected:
   CountTest() : DataTest({.memory_budget = 3 * kBlockBytes, .count_first = 0}) {
@@ -224,10 +224,15 @@ class CountTest : public DataTest {
     alice.store(block(1), std::string(3 * kPageBytes, 'p'));
     for (const uint32_t i : {2, 4}) alice.store(block(i), whole);
     alice.store(block(3), "kept");
-    claim(alice, 3);
     release(alice, 4);
     tend(1s);
     used = backing().used;
+    device.reset();
+    {
+      const Memory memory(options);
+      Piece& root = memory.roots()[3];
+      root = std::bit_cast<Piece>(raw(root.page()) << 24 | 4);
+    }
     open();
     alice = connect(alice.identity());
   }
@@ -248,6 +253,13 @@ TEST_F(CountTest, ServesBeforeItHasCountedAndEndsWithNothingToSpare) {
   EXPECT_EQ(file_bytes(), empty + backing().resident);
   EXPECT_LE(backing().resident, 2 * kBlockBytes + 2 * kChunkBytes);
   EXPECT_TRUE(alice.load(block(2), kBlockBytes).text() == whole);
+}
+
+TEST_F(CountTest, LeavesNoRootThatNamesAKeptPageWhichItHasFreed) {
+  EXPECT_EQ(alice.read<uint32_t>(block(3)), 0);
+  tend();
+  device.reset();
+  EXPECT_EQ(Memory(options).roots()[3], Piece());
 }
 
 TEST_F(CountTest, SaysSoForAsLongAsItsFileHasMemoryThatItHasNotCounted) {
@@ -419,16 +431,14 @@ TEST_F(BudgetTest, ReleasedMemoryIsUsableAtOnce) {
   EXPECT_EQ(alice.store(block(1), std::string(3 * 4096, 'b')), kOk);
 }
 
-TEST_F(BudgetTest, KeptPagesCountButGiveWayToAStore) {
+TEST_F(BudgetTest, RenewedMemoryIsUsableAtOnce) {
   for (uint32_t i = 0; i < 2; ++i) ASSERT_EQ(alice.store(block(i), "a"), kOk);
   ASSERT_EQ(claim(alice, 0, 2), kOk);
-  tend();
-  EXPECT_EQ(backing().used, 2 * kPageBytes);
-  EXPECT_EQ(alice.store(block(3), std::string(3 * 4096, 'b')), kOk);
+  EXPECT_EQ(alice.on(1).store(block(3), std::string(3 * 4096, 'b')), kOk);
   EXPECT_EQ(alice.load(block(0), 1).text(), std::string(1, '\0'));
 }
 
-TEST_F(BudgetTest, KeptPageServesAStoreAtAnyOffsetAndGoesWithARelease) {
+TEST_F(BudgetTest, ARenewedBlockShowsNoOldByteAndHoldsNoMemoryUntilItIsWritten) {
   ASSERT_EQ(alice.store(block(0), "old"), kOk);
   ASSERT_EQ(claim(alice, 0), kOk);
   ASSERT_EQ(alice.store(block(0) + 5 * kPageBytes + 1, "n"), kOk);
@@ -436,7 +446,6 @@ TEST_F(BudgetTest, KeptPageServesAStoreAtAnyOffsetAndGoesWithARelease) {
   tend();
   EXPECT_EQ(backing().used, kPageBytes);
   ASSERT_EQ(claim(alice, 0), kOk);
-  ASSERT_EQ(release(alice, 0), kOk);
   tend();
   EXPECT_EQ(backing().used, 0);
 }

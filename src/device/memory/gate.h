@@ -53,7 +53,6 @@ class Gate {
   Admission join_trunk(Session session, const HeadTokens::Seat& trunk, const Greeting& greeting) const;
   bool has_lost_answers(const Identity& worker, const Greeting& greeting) const;
   bool has_lost(const Identity& agent, const Testimony& testimony) const;
-  bool is_outgrown(Features features) const;
 
   Memory& memory_;
   Lanes& lanes_;

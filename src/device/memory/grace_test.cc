@@ -109,7 +109,7 @@ TEST(Grace, ExpectedToFailGoesToNoHostThatFollowedBeforeTheManagers) {
 }
 
 TEST(StandIn, LoadsNoHintWhileTheDeviceWaitsForThePolicy) {
-  Rig rig({.server = ServerName{1}, .members = {{Head{0}, 0}}});
+  Rig rig({.server = ServerName{1}, .members = first_members(1)});
   rig.answer_start();
   const Identity stand_in = Credential{rig.worker(0).identity()}.for_purpose(Purpose::kWatch).identity;
   const Range hint{rig.layout.cache_hints.start,

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "core/protocol/clearing.h"
 #include "core/protocol/drain_report.h"
 
 namespace tenure::device {
@@ -89,8 +90,14 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (caller.role == Role::kWorker) {
     const Address own = layout.records.at(Layout::slot_index(caller.head, caller.slot));
     if (address == own + offsetof(WorkerRecord, held) && within(own, own + sizeof(WorkerRecord))) return true;
-    const Address report = layout.labels.at(first_label + raw(caller.slot)) + kDrainReportOffset;
-    if (address == report && length == sizeof(DrainReport)) return true;
+    // A keeper of 0.5.1 stores its report at the end of its slot's name.
+    const Address label =
+        layout.labels.at(first_label + raw(caller.slot)) + (sizeof(SlotLabel::name) - sizeof(DrainReport));
+    if (length == sizeof(DrainReport) &&
+        (address == layout.drain_reports.at(raw(caller.head)) || address == label))
+      return true;
+    if (address == layout.ages.at(raw(caller.head)) && length == sizeof(AgeReport)) return true;
+    if (within(layout.stakes.at(raw(caller.head)), layout.stakes.at(raw(caller.head) + 1))) return true;
     const Address answer = layout.requests.at(raw(caller.head)) +
                            (kRequestAreaBytes - kAnswersBytes + raw(caller.slot) * sizeof(uint64_t));
     if (within(answer, answer + sizeof(uint64_t))) return true;
@@ -105,8 +112,9 @@ bool may_swap(const Caller& caller, const Layout& layout, Address address, uint6
               Incarnation fenced_through) {
   if (!caller.is_live()) return false;
   if (address == layout.header.start + offsetof(ControlHeader, admitting)) return caller.is_manager();
+  if (more_clearings(layout).contains(address)) return caller.is_manager();
   if (layout.policy.contains(address) || layout.later_devices.contains(address) ||
-      layout.servers.contains(address) || layout.member_edits.contains(address))
+      layout.servers.contains(address) || layout.members.contains(address) || layout.rules.contains(address))
     return caller.is_manager() && to >= from;
   if (layout.offers.contains(address)) {
     const auto inbox = static_cast<Head>(layout.offers.index_of(address) / kOffersPerHead);

@@ -30,22 +30,31 @@ class Lanes {
     uint64_t idle_;
   };
 
+  // The lane's open section now concerns that one too. It must then read who is live, as if it had just
+  // begun.
+  void widen(Lane lane, Concern concern) {
+    std::atomic<uint64_t>& state = lanes_[raw(lane)].state;
+    state.store((state.load(std::memory_order_relaxed) & ~(kPassed - kSecond)) | raw(concern) * kSecond);
+  }
+
   // Returns once the sections of that concern which were open at the call have ended. REQUIRES: not in one.
   void drain(Concern concern) const {
     for (const LaneState& lane : lanes_) {
       const uint64_t seen = lane.state.load();
       const auto theirs = static_cast<Concern>(seen);
       if (theirs == Concern{}) continue;
-      if (theirs == concern || theirs == Concern::kEveryone || concern == Concern::kEveryone) {
-        wait_until([&] { return lane.state.load() != seen; });
+      if (theirs == concern || static_cast<Concern>(seen / kSecond) == concern ||
+          theirs == Concern::kEveryone || concern == Concern::kEveryone) {
+        wait_until([&] { return lane.state.load() / kPassed != seen / kPassed; });
       }
     }
   }
 
  private:
-  static constexpr uint64_t kPassed = 1 << 16;
+  static constexpr uint64_t kSecond = 1 << 16;
+  static constexpr uint64_t kPassed = kSecond * kSecond;
   struct alignas(2 * kLineBytes) LaneState {
-    std::atomic<uint64_t> state = 0;  // the sections passed, above the open one's concern
+    std::atomic<uint64_t> state = 0;  // the sections passed, above the open one's two concerns
   };
   std::array<LaneState, kMaxLanes> lanes_;
 };

@@ -10,7 +10,7 @@ class Lease : public testing::Test {
  protected:
   // A new incarnation of head 0 claims that block, and gets a lease at that time.
   Client lease(uint32_t block, DeviceTime time) {
-    const Client worker = rig.worker(0).at(time);
+    Client worker = rig.worker(0).at(time);
     EXPECT_EQ(rig.claim(worker, block), Status::kOk);
     worker.read<HeadRecord>(rig.layout.heads.at(0));
     return worker;

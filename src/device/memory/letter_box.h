@@ -2,7 +2,7 @@
 #pragma once
 
 #include <atomic>
-#include <list>
+#include <deque>
 #include <map>
 
 #include "core/protocol/letters.h"
@@ -18,7 +18,7 @@ class LetterBox {
   ~LetterBox();
 
   bool has_news() const { return has_news_; }
-  // Commits at most one frame, of at most kLetterPieceBytes and its headers. Otherwise as Device::execute.
+  // Commits at most one frame, of at most kShortLetterBytes and its headers. Otherwise as Device::execute.
   DeviceTime deliver(Lane lane, ReplyBuffer& reply, DeviceTime now);
 
  private:
@@ -30,14 +30,14 @@ class LetterBox {
     Delivery label;
     uint64_t number = 0;
     Bytes note;
-    std::vector<Range> ranges;       // yet to be read, the next one last
+    std::vector<Range> ranges;
     size_t cost = 0;                 // to its sender's allowance
     LetterBox* tells_end = nullptr;  // its sender's, until that has been told
     DeviceTime logged_at{};
-    bool begun = false;
-    bool being_read = false;  // outside the lock, so it must stay
+    unsigned readers = 0;  // outside the lock
     bool cut = false;
   };
+  using Held = std::shared_ptr<Waiting>;
 
   const Session session_;
   const std::function<void()> wake_;
@@ -45,9 +45,10 @@ class LetterBox {
 
   // Under the post office's lock.
   std::optional<BoxNumber> number_;  // while it listens
-  std::list<Waiting> waiting_;
-  std::map<Head, size_t> waiting_from_;
-  std::map<uint64_t, Waiting*> sent_;  // by number, those whose end it has yet to be told
+  std::deque<Held> waiting_;
+  std::map<uint64_t, Held> passes_;      // the long letters that have been delivered
+  std::map<Head, size_t> waiting_from_;  // of both
+  std::map<uint64_t, Waiting*> sent_;    // by number, those whose end it has yet to be told
   std::vector<uint64_t> ended_;
   DeviceTime moved_at_{};
 };

@@ -20,7 +20,7 @@ char mark_of(Head head) { return static_cast<char>('a' + raw(head)); }
 class Fuzzer : public Rig {
  public:
   explicit Fuzzer(FuzzedDataProvider& input)
-      : Rig({.blocks = 4, .members = {{Head{0}, 0}, {Head{1}, 0}}}), input_(input) {
+      : Rig({.blocks = 4, .members = first_members(2)}), input_(input) {
     for (uint16_t head = 0; head <= kOutsider; ++head) {
       const Client& own = workers_.emplace_back(worker(head));
       claim(own, head);
@@ -32,10 +32,12 @@ class Fuzzer : public Rig {
   void step() {
     Correspondent& party = parties_[small(parties_.size() - 1)];
     const Client& own = workers_[raw(party.identity().head)];
-    const std::array<std::function<void()>, 11> steps{
+    const std::array<std::function<void()>, 13> steps{
         [&] { party.listen(number()); },
         [&] { post(party); },
         [&] { take(party); },
+        [&] { collect(own); },
+        [&] { party.command(Op::kRecall, passed_[small(passed_.size() - 1)].range.expect); },
         [&] { party.command(Op::kRecall, small(letters_)); },
         [&] { party.send(Op::kListen + small(2), input_.ConsumeBytes<std::byte>(small(96))); },
         [&] { party = Correspondent(*this, own); },
@@ -66,11 +68,23 @@ class Fuzzer : public Rig {
     const auto part = party.take();
     if (!part) return;
     const Head head = party.identity().head;
-    insist(head != Head{kOutsider} && part->bytes.size() <= kLetterPieceBytes);
-    if (part->label.part != Delivery::Part::kBytes) return;
-    const Head sender = part->label.from.head;
-    insist(record(raw(head)).tenancy.is_live() && record(raw(sender)).tenancy.is_live());
-    insist(part->bytes.find_first_not_of({mark_of(sender), '\0'}) == std::string::npos);
+    insist(head != Head{kOutsider} && part->bytes.size() <= kShortLetterBytes);
+    for (const Range& range : part->passed) passed_.push_back({part->label.from.head, head, range});
+    if (part->label.part == Delivery::Part::kBytes) check(part->label.from.head, head, part->bytes);
+  }
+
+  void collect(const Client& worker) {
+    const auto& [sender, receiver, whole] = passed_[small(passed_.size() - 1)];
+    const Range range{whole.address + number(), number(whole.length), whole.expect};
+    const Reply reply = worker.send(Op::kLoad, bytes_of(range));
+    if (reply.status() != Status::kOk) return;
+    insist(worker.identity().head == receiver);
+    check(sender, receiver, reply.text());
+  }
+
+  void check(Head sender, Head receiver, const std::string& bytes) {
+    insist(record(raw(receiver)).tenancy.is_live() && record(raw(sender)).tenancy.is_live());
+    insist(bytes.find_first_not_of({mark_of(sender), '\0'}) == std::string::npos);
   }
 
   void touch_hints(const Correspondent& party) {
@@ -83,7 +97,14 @@ class Fuzzer : public Rig {
            party.identity().head != Head{kOutsider});
   }
 
+  struct Passed {
+    Head sender{};
+    Head receiver{};
+    Range range;
+  };
+
   FuzzedDataProvider& input_;
+  std::vector<Passed> passed_{{.receiver = Head{kOutsider + 1}, .range = {Address{}, 1, Word(3)}}};
   std::vector<Client> workers_;
   std::vector<Correspondent> parties_;
   uint64_t letters_ = 0;

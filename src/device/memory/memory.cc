@@ -29,6 +29,12 @@ Fd lock_file(const std::filesystem::path& path) {
     throw std::runtime_error(
         "a device needs Linux 5.14 or later to get memory for stores; upgrade the kernel");
   }
+  // In /dev, a name that is absent is meant as a device's too.
+  if (exists(path) ? !is_regular_file(path) : path.parent_path() == "/dev") {
+    throw std::runtime_error(fmt::format(
+        "{} cannot be a device's memory; name a plain file on tmpfs or hugetlbfs, such as one in /dev/shm",
+        path.string()));
+  }
   Fd file = open_file(path, O_RDWR | O_CREAT);
   if (!lock_within(2s + static_cast<int64_t>(allocated_bytes(file) >> 30) * 500ms, file, LOCK_EX, path)) {
     throw std::runtime_error(fmt::format("another server is using {}; stop it first", path.string()));
@@ -211,7 +217,7 @@ Memory::Memory(const DeviceOptions& options)
     if (superblock().format.version == 1) put(superblock().upgrade_next, 1);
   }
   need(allocate_file(control_offset(layout_.servers.start),
-                     raw(layout_.annex_end()) - raw(layout_.servers.start)));
+                     raw(layout_.stakes.at(superblock().heads_backed)) - raw(layout_.servers.start)));
   put(superblock().format.version, kMemoryVersion);
   prepare(options);
   tail_ = {file_, {plan_.roots.offset, plan_.stripes.end() - plan_.roots.offset}};
@@ -262,12 +268,12 @@ void Memory::Metadata::warm(uint64_t offset, uint64_t bytes) const {
   madvise(start_ + offset, bytes, kCollapse);
 }
 
-std::array<Memory::HeadArray, 6> Memory::head_arrays() const {
+std::array<Memory::HeadArray, 7> Memory::head_arrays() const {
   const auto of = [](const auto& region) {
     return HeadArray{region.start, (raw(region.end()) - raw(region.start)) / kMaxHeads};
   };
-  return {of(layout_.slots),  of(layout_.labels),  of(layout_.requests),
-          of(layout_.offers), of(layout_.records), of(layout_.figures)};
+  return {of(layout_.slots),   of(layout_.labels),  of(layout_.requests), of(layout_.offers),
+          of(layout_.records), of(layout_.figures), of(layout_.stakes)};
 }
 
 Memory::Stretch Memory::stretch_at(Address address) const {

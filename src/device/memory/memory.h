@@ -261,7 +261,7 @@ class Memory {
   T* in_tail(uint64_t offset) const {
     return tail_.as<T>(offset - plan_.roots.offset);
   }
-  std::array<HeadArray, 6> head_arrays() const;
+  std::array<HeadArray, 7> head_arrays() const;
   bool allocate_heads(uint64_t first, uint64_t end) const;
   void need(bool allocated) const;
   void extend();

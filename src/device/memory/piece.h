@@ -26,12 +26,7 @@ class Piece {
   constexpr Piece(Kind kind, ArenaPage page, uint64_t start = 0)
       : bits_(raw(page) << 24 | start / kPageBytes << 2 | raw(kind)) {}
 
-  // A root that covers nothing, but holds this page for the block's next store. REQUIRES: a page.
-  constexpr Piece kept() const {
-    Piece root(Kind::kNone, page());
-    root.bits_ |= kKeeps;
-    return root;
-  }
+  // A root that covers nothing, but in which 0.5.1 held a page for the block's next store.
   constexpr bool keeps_page() const { return (bits_ & (kKeeps | 3)) == kKeeps; }
 
   constexpr Kind kind() const { return static_cast<Kind>(bits_ & 3); }

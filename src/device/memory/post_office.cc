@@ -1,30 +1,35 @@
 #include "device/memory/post_office.h"
 
-#include <absl/container/inlined_vector.h>
-
 namespace tenure::device {
 namespace {
 
 using Part = Delivery::Part;
 
-constexpr size_t kMostRangesInPiece = 256;
+constexpr size_t kMostRangesInShort = 256;
+// A pass has its receiver's box above the two bits that mark it, and above that a number.
+constexpr unsigned kBoxShift = 2;
+constexpr unsigned kNumberShift = kBoxShift + 16;
 constexpr size_t kHeaders = sizeof(ReplyHeader) + sizeof(Delivery);
 
 Owner owner_of(const Caller& worker) { return Owner::holder(worker.head, worker.incarnation, worker.slot); }
 
-// Returns the room for the part's `size` bytes.
-std::span<std::byte> begin_part(ReplyBuffer& reply, Delivery label, Part part, size_t size, DeviceTime now) {
+// Returns the room for what it encloses.
+std::span<std::byte> begin_part(ReplyBuffer& reply, Delivery label, Part part, ByteView note, size_t enclosed,
+                                DeviceTime now) {
   label.part = part;
-  Answer frame(reply.prepare(kHeaders + size));
-  frame.append(
-      ReplyHeader{.size = static_cast<uint32_t>(sizeof label + size), .status = Status::kRung, .now = now});
+  label.enclosed = enclosed;
+  const auto size = static_cast<uint32_t>(sizeof label + note.size() + enclosed);
+  Answer frame(reply.prepare(sizeof(ReplyHeader) + size));
+  frame.append(ReplyHeader{.size = size, .status = Status::kRung, .now = now});
   frame.append(label);
-  return frame.extend(size);
+  std::ranges::copy(note, frame.extend(note.size()).begin());
+  return frame.extend(enclosed);
 }
 
-void send_part(ReplyBuffer& reply, const Delivery& label, Part part, ByteView bytes, DeviceTime now) {
-  std::ranges::copy(bytes, begin_part(reply, label, part, bytes.size(), now).begin());
-  reply.commit(kHeaders + bytes.size());
+void send_part(ReplyBuffer& reply, const Delivery& label, Part part, ByteView note, DeviceTime now,
+               ByteView enclosed = {}) {
+  std::ranges::copy(enclosed, begin_part(reply, label, part, note, enclosed.size(), now).begin());
+  reply.commit(kHeaders + note.size() + enclosed.size());
 }
 
 }  // namespace
@@ -48,7 +53,6 @@ void PostOffice::open(LetterBox& box) {
 void PostOffice::close(LetterBox& box) {
   const MutexLock lock(mutex_);
   stop_listening(box);
-  while (!box.waiting_.empty()) remove(box, box.waiting_.begin());
   by_session_.erase(box.session_.serial);
 }
 
@@ -78,12 +82,15 @@ GateVerdict PostOffice::run(const Call& call, const Session& session, Op op, Byt
   record.result = verdict.status;
   const DeviceTime stamp = staging_.note(call, record);
   if (op == Op::kLetter && verdict.status == Status::kOk)
-    listening_.at(read_as<Letter>(payload).to)->waiting_.back().logged_at = stamp;
+    listening_.at(read_as<Letter>(payload).to)->waiting_.back()->logged_at = stamp;
   return verdict;
 }
 
 Status PostOffice::listen(const Session& session, BoxNumber number) {
   if (const Status status = gate_.check(session, Op::kListen).status; status != Status::kOk) return status;
+  // A user of 0.5.1 would report clears and deletes that miss the newer values. Its keeper can go on
+  // answering.
+  if (number != kKeepersBox && !session.features.has(Feature::kAskedClears)) return Status::kBadRequest;
   const bool is_member = members_.has(Caller::of(session.identity));
   {
     const MutexLock lock(mutex_);
@@ -97,7 +104,8 @@ Status PostOffice::listen(const Session& session, BoxNumber number) {
     stop_listening(*box);
     box->number_ = number;
     listening_[address] = box;
-    if (number == kKeepersBox && is_member) cache_area_.enrol(Caller::of(session.identity));
+    if (number == kKeepersBox && is_member)
+      cache_area_.enrol(Caller::of(session.identity), session.features.has(Feature::kAskedClears));
   }
   lanes_.drain(Lanes::Concern::kEveryone);  // a piece may be being read
   return is_member ? Status::kOk : Status::kDenied;
@@ -124,18 +132,19 @@ Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now
   }
 
   ++to.waiting_from_[sender.head];
-  if (to.waiting_.empty()) to.moved_at_ = now;
+  if (to.waiting_.empty() && to.passes_.empty()) to.moved_at_ = now;
   payload = payload.subspan(sizeof letter);
-  Waiting& waiting =
-      to.waiting_.emplace_back(Waiting{.sender = session,
-                                       .label = {.ticket = letter.ticket, .from = sender},
-                                       .number = letter.number,
-                                       .note = copy_of(payload.first(letter.note_bytes)),
-                                       .ranges = read_all<Range>(payload.subspan(letter.note_bytes))});
-  set_cost(to, waiting, cost);
-  std::ranges::reverse(waiting.ranges);
-  for (const Range& range : waiting.ranges) waiting.label.bytes_to_come += range.length;
-  record.length = waiting.label.bytes_to_come;
+  Waiting& waiting = *to.waiting_.emplace_back(
+      std::make_shared<Waiting>(Waiting{.sender = session,
+                                        .label = {.ticket = letter.ticket, .from = sender},
+                                        .number = letter.number,
+                                        .note = copy_of(payload.first(letter.note_bytes)),
+                                        .ranges = read_all<Range>(payload.subspan(letter.note_bytes)),
+                                        .cost = cost}));
+  bytes_from_[raw(sender.head)] += cost;
+  bytes_between_[{sender.head, letter.to.head}] += cost;
+  for (const Range& range : waiting.ranges) waiting.label.enclosed += range.length;
+  record.length = waiting.label.enclosed;
   if (!waiting.ranges.empty()) {
     waiting.tells_end = from;
     from->sent_[letter.number] = &waiting;
@@ -145,79 +154,127 @@ Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now
 }
 
 void PostOffice::recall(const Session& session, uint64_t number) {
-  if (LetterBox* box = box_of(session); box != nullptr && box->sent_.contains(number))
+  LetterBox* const box = box_of(session);
+  if (box == nullptr) return;
+  if (const auto passed = box->passes_.extract(number)) {
+    refund(*box, *passed.mapped());
+    cut(*passed.mapped());
+  } else if (box->sent_.contains(number)) {
     cut(*box->sent_[number]);
+  }
 }
 
 DeviceTime PostOffice::deliver(LetterBox& box, Lane lane, ReplyBuffer& reply, DeviceTime now) {
-  staging_.await_room(lane, kMostRangesInPiece);
+  staging_.await_room(lane, kMostRangesInShort);
   const Lanes::Section section(lanes_, lane, Lanes::Concern::kEveryone);
-  Waiting* letter = nullptr;
+  Held letter;
   {
     const MutexLock lock(mutex_);
     box.moved_at_ = now;
     letter = tell(box, reply, now);
     note_news(box);
-    if (letter == nullptr) return now;
-    letter->being_read = true;
+    if (!letter) return now;
+    ++letter->readers;
   }
-  const std::optional<DeviceTime> due =
-      send_piece({lane, Caller::of(box.session_.identity), now}, *letter, reply);
-  const MutexLock lock(mutex_);
-  letter->being_read = false;
-  if (!due || letter->cut) cut(*letter);
-  if (due && letter->ranges.empty()) remove(box, box.waiting_.begin());
-  note_news(box);
-  return due.value_or(now);
+  const Call receiver{lane, Caller::of(box.session_.identity), now};
+  const Call sender = senders_call(receiver, *letter);
+  const uint64_t size = letter->label.enclosed;
+  Answer bytes(begin_part(reply, letter->label, Part::kBytes, letter->note, size, now));
+  const bool is_whole = std::ranges::all_of(letter->ranges, [&](const Range& range) {
+    return table_.load(sender, range, bytes.extend(range.length)) == Status::kOk;
+  });
+  end_reading(*letter, true);
+  if (!is_whole) {
+    send_part(reply, letter->label, Part::kCutShort, letter->note, now);
+    return now;
+  }
+  reply.commit(kHeaders + letter->note.size() + size);
+  // The bytes cross the receiver's link alone.
+  return latency_.charge(receiver, Op::kLoad, bytes_of_all(letter->ranges), size);
 }
 
-PostOffice::Waiting* PostOffice::tell(LetterBox& box, ReplyBuffer& reply, DeviceTime now) {
+PostOffice::Held PostOffice::tell(LetterBox& box, ReplyBuffer& reply, DeviceTime now) {
   if (!box.ended_.empty()) {
     const size_t count = std::min(box.ended_.size(), kMostWaiting);
     send_part(reply, {}, Part::kEnded, bytes_of_all(std::span(box.ended_).last(count)), now);
     box.ended_.resize(box.ended_.size() - count);
     return nullptr;
   }
-  if (judge(box.session_).status != Status::kOk) end_waiting(box);
+  if (judge(box.session_).status != Status::kOk) end_letters(box);
   if (box.waiting_.empty()) return nullptr;
-  Waiting& letter = box.waiting_.front();
-  if (!std::exchange(letter.begun, true)) {
-    send_part(reply, letter.label, Part::kNote, letter.note, now);
-  } else if (letter.cut) {
-    letter.label.bytes_to_come = 0;
-    send_part(reply, letter.label, Part::kCutShort, {}, now);
-  } else {
-    return &letter;
+  Held letter = std::move(box.waiting_.front());
+  box.waiting_.pop_front();
+  if (letter->ranges.empty() || letter->cut) {
+    send_part(reply, letter->label, letter->cut ? Part::kCutShort : Part::kNote, letter->note, now);
+    refund(box, *letter);
+    return nullptr;
   }
-  if (letter.label.bytes_to_come == 0) remove(box, box.waiting_.begin());
+  if (letter->note.size() + letter->label.enclosed <= kShortLetterBytes &&
+      letter->ranges.size() <= kMostRangesInShort) {
+    refund(box, *letter);
+    return letter;
+  }
+  // By the clock, so that the next server gives out no pass again.
+  last_pass_ = std::max<uint64_t>(last_pass_ + 1, now.time_since_epoch() / 1us);
+  const Word pass(last_pass_ << kNumberShift | uint64_t{raw(box.number_.value_or(kKeepersBox))} << kBoxShift |
+                  3);
+  std::vector<Range> ranges = letter->ranges;
+  for (Range& range : ranges) range.expect = pass;
+  send_part(reply, letter->label, Part::kPass, letter->note, now, bytes_of_all(ranges));
+  box.passes_[pass.bits()] = std::move(letter);
   return nullptr;
 }
 
-std::optional<DeviceTime> PostOffice::send_piece(const Call& receiver, Waiting& letter, ReplyBuffer& reply) {
-  absl::InlinedVector<Range, 4> piece;
-  uint64_t size = 0;
-  while (!letter.ranges.empty() && size < kLetterPieceBytes && piece.size() < kMostRangesInPiece) {
-    Range& rest = letter.ranges.back();
-    const uint64_t length = std::min(rest.length, kLetterPieceBytes - size);
-    piece.push_back({rest.address, length, rest.expect});
-    size += length;
-    rest = {rest.address + length, rest.length - length, rest.expect};
-    if (rest.length == 0) letter.ranges.pop_back();
+Status PostOffice::collect(const Call& receiver, const Range& range, Load load) {
+  std::optional<Status> status;
+  if (const Held letter = letter_of(receiver, range.expect)) {
+    lanes_.widen(receiver.lane, Lanes::concern_of(letter->label.from.head));
+    const auto enclosure = std::ranges::find_if(letter->ranges, [&range](const Range& whole) {
+      return range.address >= whole.address && range.address + range.length <= whole.address + whole.length;
+    });
+    const Call sender = senders_call(receiver, *letter);
+    if (enclosure != letter->ranges.end())
+      status = load(sender, {range.address, range.length, enclosure->expect});
+    // The log has why the sender was turned away. That is nothing for the receiver to act on.
+    const bool ends = sender.standing != Status::kOk || status == Status::kNotOwner;
+    end_reading(*letter, ends);
+    if (status) return ends ? Status::kMismatch : *status;
   }
-  letter.label.bytes_to_come -= size;
+  staging_.note(receiver, receiver.record(Op::kLoad, Status::kMismatch, raw(range.address), range.length));
+  return Status::kMismatch;
+}
 
-  const Call sender{.lane = receiver.lane,
-                    .caller = Caller::of(letter.sender.identity),
-                    .now = std::max(receiver.now, letter.logged_at + 1ns),
-                    .standing = judge(letter.sender).status,
-                    .receiver = owner_of(receiver.caller)};
-  Answer bytes(begin_part(reply, letter.label, Part::kBytes, size, receiver.now));
-  for (const Range& range : piece) {
-    if (table_.load(sender, range, bytes.extend(range.length)) != Status::kOk) return std::nullopt;
+PostOffice::Held PostOffice::letter_of(const Call& receiver, Word pass) {
+  const MutexLock lock(mutex_);
+  const auto listener =
+      listening_.find({receiver.caller.head, static_cast<BoxNumber>(pass.bits() >> kBoxShift)});
+  if (listener == listening_.end()) return nullptr;
+  LetterBox& box = *listener->second;
+  const auto found = box.passes_.find(pass.bits());
+  if (found == box.passes_.end() || receiver.caller.role != Role::kWorker ||
+      receiver.caller.slot != box.session_.identity.slot) {
+    return nullptr;
   }
-  reply.commit(kHeaders + size);
-  // The bytes cross the receiver's link alone.
-  return latency_.charge(receiver, Op::kLoad, bytes_of_all(piece), size);
+  // If both are live, they are one worker.
+  if (judge(box.session_).status != Status::kOk) cut(*found->second);
+  if (found->second->cut) return nullptr;
+  box.moved_at_ = receiver.now;
+  ++found->second->readers;
+  return found->second;
+}
+
+Call PostOffice::senders_call(const Call& receiver, const Waiting& letter) const {
+  return {.lane = receiver.lane,
+          .caller = Caller::of(letter.sender.identity),
+          .now = std::max(receiver.now, letter.logged_at + 1ns),
+          .standing = judge(letter.sender).status,
+          .receiver = owner_of(receiver.caller)};
+}
+
+void PostOffice::end_reading(Waiting& letter, bool ends) {
+  const MutexLock lock(mutex_);
+  --letter.readers;
+  if (ends || letter.cut) cut(letter);
 }
 
 void PostOffice::tend(DeviceTime now) {
@@ -225,7 +282,7 @@ void PostOffice::tend(DeviceTime now) {
   tended_at_ = now;
   const MutexLock lock(mutex_);
   for (const auto& [serial, box] : by_session_) {
-    if (now >= box->moved_at_ + kLettersLapseAfter) end_waiting(*box);
+    if (now >= box->moved_at_ + kLettersLapseAfter) end_letters(*box);
   }
 }
 
@@ -234,28 +291,8 @@ void PostOffice::end_stalled_letters_of(Head sender, DeviceTime now) {
   if (now < searched_at_[raw(sender)] + kStalledAfter / 10) return;
   searched_at_[raw(sender)] = now;
   for (const auto& [serial, box] : by_session_) {
-    if (now < box->moved_at_ + kStalledAfter) continue;
-    for (auto next = box->waiting_.begin(); next != box->waiting_.end();) {
-      const auto letter = next++;
-      if (letter->label.from.head != sender || letter->being_read) continue;
-      if (!letter->begun) {
-        remove(*box, letter);
-        continue;
-      }
-      cut(*letter);
-      letter->note = Bytes();
-      letter->ranges = std::vector<Range>();
-      set_cost(*box, *letter, sizeof(Waiting));
-    }
-    note_news(*box);
+    if (now >= box->moved_at_ + kStalledAfter) end_letters(*box, sender);
   }
-}
-
-void PostOffice::set_cost(const LetterBox& box, Waiting& letter, size_t cost) {
-  const Head sender = letter.label.from.head;
-  for (size_t* sum : {&bytes_from_[raw(sender)], &bytes_between_[{sender, box.session_.identity.head}]})
-    *sum = *sum - letter.cost + cost;
-  letter.cost = cost;
 }
 
 void PostOffice::stop_listening(LetterBox& box) {
@@ -265,25 +302,32 @@ void PostOffice::stop_listening(LetterBox& box) {
     letter->tells_end = nullptr;
     cut(*letter);
   }
-  end_waiting(box);
+  end_letters(box);
 }
 
-// One that has begun stays until its receiver has heard that it was cut short.
-void PostOffice::end_waiting(LetterBox& box) {
-  while (!box.waiting_.empty() && !box.waiting_.back().begun) remove(box, std::prev(box.waiting_.end()));
-  if (!box.waiting_.empty()) cut(box.waiting_.front());
+void PostOffice::end_letters(LetterBox& box, std::optional<Head> sender) {
+  const auto ends = [&](const Held& letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (sender && letter->label.from.head != sender) return false;
+    refund(box, *letter);
+    cut(*letter);
+    return true;
+  };
+  std::erase_if(box.waiting_, ends);
+  std::erase_if(box.passes_,
+                [&](const auto& pass) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return ends(pass.second); });
+  note_news(box);
 }
 
-void PostOffice::remove(LetterBox& box, Place letter) {
-  cut(*letter);
-  set_cost(box, *letter, 0);
-  --box.waiting_from_[letter->label.from.head];
-  box.waiting_.erase(letter);
+void PostOffice::refund(LetterBox& box, const Waiting& letter) {
+  const Head sender = letter.label.from.head;
+  bytes_from_[raw(sender)] -= letter.cost;
+  bytes_between_[{sender, box.session_.identity.head}] -= letter.cost;
+  --box.waiting_from_[sender];
 }
 
 void PostOffice::cut(Waiting& letter) {
   letter.cut = true;
-  if (letter.being_read || letter.tells_end == nullptr) return;
+  if (letter.readers > 0 || letter.tells_end == nullptr) return;
   LetterBox& sender = *std::exchange(letter.tells_end, nullptr);
   sender.sent_.erase(letter.number);
   sender.ended_.push_back(letter.number);

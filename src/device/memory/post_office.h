@@ -3,7 +3,8 @@
 // What always holds:
 //  1. Each piece is a load by the sender, which the gate and the guard judge as it is read.
 //  2. The receiver is live at that moment too, and the load's record names it.
-//  3. Once a sender has been told that a letter has ended, no more of it is read.
+//  3. A pass serves only the worker that got it, and only for the ranges that its sender enclosed.
+//  4. Once a sender has been told that a letter has ended, no more of it is read.
 #pragma once
 
 #include "core/base/mutex.h"
@@ -36,13 +37,20 @@ class PostOffice {
 
   // REQUIRES: a well-formed kListen, kLetter or kRecall.
   GateVerdict run(const Call& call, const Session& session, Op op, ByteView payload);
+  // Runs `load` for that call and range, or if the range has a pass, for its letter's sender and word. That
+  // gives kMismatch once the letter has ended. REQUIRES: inside the call's section.
+  using Load = absl::FunctionRef<Status(const Call&, const Range&)>;
+  Status read(const Call& call, const Range& range, Load load) {
+    return is_pass(range.expect) && call.standing == Status::kOk ? collect(call, range, load)
+                                                                 : load(call, range);
+  }
   // Ends the letters that have lapsed. One thread calls it.
   void tend(DeviceTime now);
 
  private:
   friend class LetterBox;
   using Waiting = LetterBox::Waiting;
-  using Place = std::list<Waiting>::iterator;
+  using Held = LetterBox::Held;
 
   void open(LetterBox& box);
   void close(LetterBox& box);
@@ -53,17 +61,19 @@ class PostOffice {
   Status post(const Session& session, ByteView payload, DeviceTime now, log::Record& record)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void recall(const Session& session, uint64_t number) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // Delivers the box's next news, unless that is a piece of a letter. Then it returns the letter.
-  Waiting* tell(LetterBox& box, ReplyBuffer& reply, DeviceTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // When the piece is due. Nothing if it was rejected.
-  std::optional<DeviceTime> send_piece(const Call& receiver, Waiting& letter, ReplyBuffer& reply);
+  // Delivers the box's next news, unless that is a short letter with ranges. Then it returns the letter.
+  Held tell(LetterBox& box, ReplyBuffer& reply, DeviceTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status collect(const Call& receiver, const Range& range, Load load);
+  Held letter_of(const Call& receiver, Word pass);  // which counts it as a reader
+  Call senders_call(const Call& receiver, const Waiting& letter) const;
+  void end_reading(Waiting& letter, bool ends);
 
   LetterBox* box_of(const Session& session) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void end_stalled_letters_of(Head sender, DeviceTime now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void set_cost(const LetterBox& box, Waiting& letter, size_t cost) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void stop_listening(LetterBox& box) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void end_waiting(LetterBox& box) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void remove(LetterBox& box, Place letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // All of them, or those of one sender.
+  void end_letters(LetterBox& box, std::optional<Head> sender = {}) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void refund(LetterBox& box, const Waiting& letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   static void cut(Waiting& letter);
   static void note_news(LetterBox& box);
 
@@ -77,6 +87,7 @@ class PostOffice {
   DeviceTime tended_at_{};
 
   Mutex mutex_;  // never held while a block is read
+  uint64_t last_pass_ ABSL_GUARDED_BY(mutex_) = 0;
   std::map<uint64_t, LetterBox*> by_session_ ABSL_GUARDED_BY(mutex_);
   std::map<BoxAddress, LetterBox*> listening_ ABSL_GUARDED_BY(mutex_);
   std::array<size_t, kMaxHeads> bytes_from_ ABSL_GUARDED_BY(mutex_){};

@@ -15,31 +15,37 @@ constexpr BoxAddress kBobs{Head{1}};
 // Ann holds block 1. Head 2 is no member.
 class Letters : public testing::Test, public Rig {
  protected:
-  Letters() : Rig({.lanes = 2, .members = {{Head{0}, 0}, {Head{1}, 0}}}) {
+  Letters() : Rig({.lanes = 3, .members = first_members(2)}) {
     claim(anns_worker_, 1);
     anns_worker_.store(block(1), std::string(kBlockBytes, 'a'));
     ann_.listen();
     bob_.listen();
   }
 
-  std::vector<Range> pieces(uint64_t count) const { return {{block(1), count * kLetterPieceBytes, word(1)}}; }
+  std::vector<Range> pieces(uint64_t count) const { return {{block(1), count * kShortLetterBytes, word(1)}}; }
   void begin_long_letter() {
     ASSERT_EQ(ann_.post(kBobs, "note", pieces(3)), kOk);
-    ASSERT_EQ(parts(bob_, 2), "NB");
+    const auto part = bob_.take().value_or(Correspondent::Part{});
+    ASSERT_EQ(std::tuple(part.note, part.passed.size()), std::tuple("note", 1U));
+    pass_ = part.passed[0].expect;
+    ASSERT_EQ(collect(), kOk);
   }
-  // A letter for each: Note, Bytes, Cut short, Ended.
+  Status collect() const { return bobs_worker_.load(block(1), kShortLetterBytes, pass_).status(); }
+  // A letter for each: Note, Bytes, Cut short, Ended, Pass.
   static std::string parts(const Correspondent& of, size_t most = SIZE_MAX) {
     std::string kinds;
     while (kinds.size() < most) {
       const auto part = of.take();
       if (!part) break;
-      kinds += "NBCE"[raw(part->label.part)];
+      kinds += "NBCEP"[raw(part->label.part)];
     }
     return kinds;
   }
 
+  Word pass_;
   Client anns_worker_ = worker(0);
-  Client bobs_worker_ = worker(1);
+  Client bobs_agent_ = attach(1);
+  Client bobs_worker_ = join(bobs_agent_);
   Correspondent ann_{*this, anns_worker_};
   Correspondent bob_{*this, bobs_worker_};
   Correspondent outsider_{*this, worker(2)};
@@ -50,10 +56,9 @@ TEST_F(Letters, CarryANoteAndTheSendersBytes) {
   ASSERT_EQ(ann_.post(kBobs, "note", {{block(1) + 6, 5, word(1)}, {block(1), 5, word(1)}}, 7), kOk);
   EXPECT_EQ(parts(ann_), "");
   drain();
-  const auto note = bob_.take().value_or(Correspondent::Part{});
-  EXPECT_EQ(std::tuple(note.bytes, note.label.ticket, note.label.from, note.label.bytes_to_come),
-            std::tuple(std::string("note"), 7U, kAnns, 10U));
-  EXPECT_EQ(bob_.take().value_or(Correspondent::Part{}).bytes, "worldhello");
+  const auto letter = bob_.take().value_or(Correspondent::Part{});
+  EXPECT_EQ(std::tuple(letter.note, letter.label.ticket, letter.label.from, letter.bytes),
+            std::tuple("note", 7U, kAnns, "worldhello"));
   EXPECT_EQ(parts(bob_) + parts(ann_), "E");
   const auto loads = drain();
   ASSERT_EQ(loads.size(), 2);
@@ -61,9 +66,40 @@ TEST_F(Letters, CarryANoteAndTheSendersBytes) {
             std::tuple(Op::kLoad, Head{0}, bob_.holder()));
 }
 
+TEST_F(Letters, ALongOnesPiecesAreLoggedAsItsSendersLoads) {
+  anns_worker_.store(block(1) + 100, "hello");
+  begin_long_letter();
+  drain();
+  EXPECT_EQ(bobs_worker_.load(block(1) + 99, 7, pass_).text(), "ahelloa");
+  const auto loads = drain();
+  ASSERT_EQ(loads.size(), 1);
+  EXPECT_EQ(std::tuple(loads[0].op, loads[0].head, loads[0].length, loads[0].after),
+            std::tuple(Op::kLoad, Head{0}, 7U, bob_.holder()));
+  EXPECT_EQ(parts(ann_), "");
+  ASSERT_EQ(bob_.command(Op::kRecall, pass_), kOk);
+  EXPECT_EQ(parts(ann_), "E");
+  EXPECT_EQ(collect(), kMismatch);
+  EXPECT_EQ(drain().back().result, kMismatch);
+}
+
+TEST_F(Letters, APassServesOnlyItsReceiverAndOnlyToLoadWhatIsEnclosed) {
+  begin_long_letter();
+  for (const Client& other : {anns_worker_, Client(outsider_), join(bobs_agent_, 1), manager})
+    EXPECT_EQ(other.load(block(1), 1, pass_).status(), kMismatch);
+  EXPECT_EQ(bobs_worker_.load(block(1) + (3 * kShortLetterBytes - 1), 2, pass_).status(), kMismatch);
+  EXPECT_EQ(bobs_worker_.load(block(2), 1, pass_).status(), kMismatch);
+  EXPECT_EQ(bobs_worker_.load(block(1), 1, Word(pass_.bits() + (1 << 20))).status(), kMismatch);
+  EXPECT_EQ(bobs_worker_.store(block(1), "b", pass_), kNotOwner);
+  EXPECT_EQ(collect(), kOk);
+}
+
 TEST_F(Letters, CannotEncloseAnothersBlockOrMetadata) {
   ASSERT_EQ(bob_.post(kBobs, "", pieces(1)), kOk);
-  EXPECT_EQ(parts(bob_), "NEC");
+  EXPECT_EQ(parts(bob_), "CE");
+  EXPECT_EQ(drain().back().result, kNotOwner);
+  ASSERT_EQ(bob_.post(kBobs, "", pieces(2)), kOk);
+  pass_ = bob_.take().value_or(Correspondent::Part{}).passed.at(0).expect;
+  EXPECT_EQ(collect(), kMismatch);
   EXPECT_EQ(drain().back().result, kNotOwner);
   EXPECT_EQ(bob_.load(block(1), 1, word(1)).status(), kNotOwner);
   for (const Range range :
@@ -74,14 +110,14 @@ TEST_F(Letters, CannotEncloseAnothersBlockOrMetadata) {
 TEST_F(Letters, EndWhenTheBlockIsRenewed) {
   begin_long_letter();
   claim(anns_worker_, 1);
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
   EXPECT_EQ(parts(ann_), "E");
 }
 
 TEST_F(Letters, EndWhenTheSenderIsFenced) {
   begin_long_letter();
   fence(ann_);
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
   EXPECT_EQ(drain().back().result, kFenced);
   EXPECT_EQ(ann_.post(kBobs, ""), kFenced);
 }
@@ -90,15 +126,16 @@ TEST_F(Letters, EndWhenTheReceiverIsFenced) {
   begin_long_letter();
   ASSERT_EQ(ann_.post(kBobs, "", pieces(1), 2), kOk);
   fence(bob_);
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kFenced);
+  EXPECT_EQ(parts(bob_), "");
   EXPECT_EQ(parts(ann_), "E");
   EXPECT_EQ(ann_.post(kBobs, ""), kMismatch);
 }
 
 TEST_F(Letters, EndWhenTheReceiverIsNoLongerAMember) {
   begin_long_letter();
-  device->set_members({{Head{0}, 0}});
-  EXPECT_EQ(parts(bob_), "C");
+  device->seed({{Head{1}, MemberSetting::seed(0, false)}});
+  EXPECT_EQ(collect(), kMismatch);
 }
 
 TEST_F(Letters, EndWhenRecalled) {
@@ -107,13 +144,21 @@ TEST_F(Letters, EndWhenRecalled) {
   EXPECT_EQ(parts(ann_), "");
   ASSERT_EQ(ann_.command(Op::kRecall, uint64_t{1}), kOk);
   EXPECT_EQ(parts(ann_), "E");
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
+}
+
+TEST_F(Letters, OneThatIsRecalledOnItsWayBringsOnlyItsNote) {
+  for (const uint64_t count : {1, 3}) {
+    ASSERT_EQ(ann_.post(kBobs, "", pieces(count)), kOk);
+    ASSERT_EQ(ann_.command(Op::kRecall, uint64_t{1}), kOk);
+    EXPECT_EQ(parts(ann_) + parts(bob_), "EC");
+  }
 }
 
 TEST_F(Letters, EndWithTheSendersConnection) {
   begin_long_letter();
   ann_.box.reset();
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
   EXPECT_EQ(bob_.post(kAnns, ""), kMismatch);
 }
 
@@ -121,13 +166,14 @@ TEST_F(Letters, EndWithTheReceiversConnection) {
   begin_long_letter();
   bob_.box.reset();
   EXPECT_EQ(parts(ann_), "E");
+  EXPECT_EQ(collect(), kMismatch);
 }
 
 TEST_F(Letters, EndWhenTheSenderListensAnew) {
   begin_long_letter();
   const Correspondent next(*this, anns_worker_);
   ASSERT_EQ(next.listen(), kOk);
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
   EXPECT_EQ(ann_.post(kBobs, "", pieces(1), 2), kReplaced);
   EXPECT_EQ(ann_.listen(), kReplaced);
 }
@@ -138,7 +184,7 @@ TEST_F(Letters, LapseWithoutProgress) {
   EXPECT_EQ(parts(ann_), "");
   device->tend_memory(kStart + kLettersLapseAfter);
   EXPECT_EQ(parts(ann_), "E");
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
 }
 
 TEST_F(Letters, TakeBoundedMemory) {
@@ -159,7 +205,7 @@ TEST_F(Letters, ToAStalledReceiverGiveWayWhenTheSendersAllowanceIsSpent) {
   ann_.now += PostOffice::kStalledAfter;
   EXPECT_EQ(ann_.post(kAnns, note, {}, 2), kOk);
   EXPECT_EQ(parts(ann_), "EN");
-  EXPECT_EQ(parts(bob_), "C");
+  EXPECT_EQ(collect(), kMismatch);
 }
 
 TEST_F(Letters, OneMembersFloodOfAsksLeavesRoomForAnothers) {
@@ -175,23 +221,41 @@ TEST_F(Letters, ThatOneMemberIsSlowToReadLeaveRoomForThoseToAnother) {
 
 TEST_F(Letters, NothingIsReadOnceTheSenderHasHeardOfTheEnd) {
   std::atomic<bool> saw_secret = false;
-  bob_.lane = Lane{1};
+  bob_.lane = bobs_worker_.lane = Lane{1};
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
-      if (const auto part = bob_.take(); part && part->bytes.find('s') != std::string::npos)
-        saw_secret = true;
+      Correspondent::Part part = bob_.take().value_or(Correspondent::Part{});
+      for (const Range& range : part.passed)
+        part.bytes += bobs_worker_.send(Op::kLoad, bytes_of(range)).text();
+      if (part.bytes.find('s') != std::string::npos) saw_secret = true;
     }
   });
-  const std::vector<Range> ranges(64, {block(1), 4096, word(1)});
-  for (int round = 0; round < 500; ++round) {
+  for (int round = 0; round < 1000; ++round) {
     anns_worker_.store(block(1), std::string(4096, 'a'));
-    ann_.post(kBobs, "", ranges);
+    ann_.post(kBobs, "", std::vector<Range>(round % 2 == 0 ? 16 : 64, {block(1), 4096, word(1)}));
     ann_.command(Op::kRecall, uint64_t{1});
     wait_until([&] { return parts(ann_) == "E"; });
     anns_worker_.store(block(1), std::string(4096, 's'));
     drain();
   }
   EXPECT_FALSE(saw_secret);
+}
+
+TEST_F(Letters, TheSendersFenceWaitsForAPieceThatIsBeingRead) {
+  begin_long_letter();
+  std::atomic<bool> is_fenced = false;
+  std::jthread fencer;
+  const auto copy = [&](Stretches /*bytes*/) {
+    fencer = std::jthread([&] { is_fenced = fence(ann_) == kOk; });
+    wait_until([&] { return !manager.on(2).read<HeadRecord>(layout.heads.start).tenancy.is_live(); });
+    std::this_thread::sleep_for(20ms);  // time in which to go wrong
+    EXPECT_FALSE(is_fenced);
+    return kOk;
+  };
+  Reply reply;
+  device->move(Lane{1}, bobs_worker_.session, Op::kLoad, {block(1), 4096, pass_}, copy, reply, kStart);
+  fencer.join();
+  EXPECT_EQ(std::tuple(reply.status(), is_fenced.load()), std::tuple(kOk, true));
 }
 
 TEST_F(Letters, AreForMembersAlone) {
@@ -214,6 +278,18 @@ TEST_F(Letters, TheRollHasTheMembersWhoseKeepersLiveThoughTheyDoNotListen) {
   EXPECT_EQ(bob.swap(layout.keepers.start, 0b11, 0), kBadRequest);
   ASSERT_EQ(fence(ann_), kOk);
   EXPECT_EQ(bob.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b10});
+}
+
+TEST_F(Letters, AHostThatJoinsTheRollIsANewcomerUntilItSaysOtherwise) {
+  const Address newcomers = layout.keepers.at(1);
+  EXPECT_EQ(bob_.read<KeeperRoll>(newcomers), KeeperRoll{0b11});
+  EXPECT_EQ(bob_.swap(newcomers, 0, 0), kOk);
+  EXPECT_EQ(outsider_.swap(newcomers, 0, 0), kDenied);
+  bob_.listen();
+  ann_.listen();
+  EXPECT_EQ(bob_.read<KeeperRoll>(newcomers), KeeperRoll{0b01});
+  ASSERT_EQ(fence(ann_), kOk);
+  EXPECT_EQ(bob_.read<KeeperRoll>(newcomers), KeeperRoll{});
 }
 
 TEST_F(Letters, AHintNamesItsWriterAnEpochNeverFallsAndBothOutliveTheServer) {

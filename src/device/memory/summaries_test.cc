@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "core/protocol/clearing.h"
 #include "device/memory/testing.h"
 
 namespace tenure::device {
@@ -35,6 +36,38 @@ class FreeSummaries : public testing::Test {
   Client alice = rig.worker(0);
   Client bob = rig.worker(1);
 };
+
+TEST_F(FreeSummaries, ClearingsHideTheirBlocksExceptFromTheirOwnPartyOnceAllAreFree) {
+  const auto keep = [&](const Client& who, size_t index, uint32_t group, const Client& party) {
+    const Clearing place{group, 2, Clearing::party_of(party.identity().head, Slot{}),
+                         Clearing::tick_of(kStart)};
+    return who.swap(clearing_at(layout, index), 0, std::bit_cast<uint64_t>(place));
+  };
+  const auto room = [&](DeviceTime now = kStart) { return alice.at(now).read<Room>(layout.room.start).free; };
+  const auto at_any_rank = [&] {
+    std::set<uint32_t> blocks;
+    for (uint64_t rank = 0; rank < kBlocks; ++rank) blocks.insert(listed(View::kUnmarked, rank, 1).at(0));
+    return blocks;
+  };
+  rig.claim(bob, 70, 1);
+  EXPECT_EQ(keep(alice, 1, 2, alice), Status::kDenied);
+  ASSERT_EQ(keep(rig.manager, kClearings - 1, 2, alice), Status::kOk);
+  ASSERT_EQ(keep(rig.manager, 0, 15, bob), Status::kOk);
+  EXPECT_EQ(room(), kBlocks - 128);
+  const std::set<uint32_t> others = at_any_rank();
+  EXPECT_EQ(others.size(), kBlocks - 128);
+  EXPECT_FALSE(others.contains(64) || others.contains(543));
+  EXPECT_EQ(gaps(View::kAll, 0).leading, 64);
+  EXPECT_EQ(gaps(View::kAll, 1).leading, 0);
+
+  rig.release(bob, 70, 1);
+  EXPECT_EQ(room(), kBlocks - 64);
+  EXPECT_EQ(gaps(View::kAll, 0).leading, 480);
+  EXPECT_EQ(at_any_rank(), others);
+  EXPECT_EQ(listed(View::kUnmarked, 0, kBlocks).size(), kBlocks - 128);
+  EXPECT_EQ(listed(View::kAll, 0, kBlocks).size(), kBlocks - 64);
+  EXPECT_EQ(room(kStart + 1s), kBlocks);
+}
 
 RC_GTEST_FIXTURE_PROP(FreeSummaries, AgreeWithTheTableAlsoAfterARestart, ()) {
   for (int step = *rc::gen::inRange(0, 30); step > 0; --step) {

@@ -95,6 +95,19 @@ struct Client {
   DeviceTime now = kStart;
 };
 
+// The first so many heads, as members of the pool-wide cache.
+inline MemberSettings first_members(unsigned count, uint32_t holder = 0) {
+  MemberSettings members;
+  for (Head head{}; raw(head) < count; head = head + 1) members[head] = MemberSetting::seed(holder, true);
+  return members;
+}
+
+// So that threads may share it.
+inline Session without_news(Session session) {
+  session.news = {};
+  return session;
+}
+
 class Rig {
  public:
   explicit Rig(DeviceOptions settings = {}) : options(std::move(settings)) {
@@ -114,7 +127,7 @@ class Rig {
     device.reset();
     options.id_if_new = options.id_if_new + 1;
     device.emplace(options, now);
-    manager = {&*device, admit({.role = Role::kManager}, now).session};
+    manager = {&*device, without_news(admit({.role = Role::kManager}, now).session)};
   }
   // As a lone manager that is ready.
   void answer_start() const {
@@ -133,7 +146,7 @@ class Rig {
   Client connect(const Identity& identity) {
     const Admission admission = admit(identity);
     if (admission.status != Status::kOk) throw std::runtime_error(std::string(name_of(admission.status)));
-    return {&*device, admission.session};
+    return {&*device, without_news(admission.session)};
   }
   Client newcomer(uint16_t head) { return connect({.head = Head{head}, .role = Role::kAgent}); }
   Status try_attach(uint16_t head) {

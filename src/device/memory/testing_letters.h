@@ -9,7 +9,9 @@ namespace tenure::device {
 struct Correspondent : Client {
   struct Part {
     Delivery label;
+    std::string note;
     std::string bytes;
+    std::vector<Range> passed;
   };
 
   Correspondent(Rig& rig, const Client& worker)
@@ -31,7 +33,13 @@ struct Correspondent : Client {
       Reply reply;
       box->deliver(lane, reply, now);
       if (reply.committed == 0) continue;
-      return Part{read_as<Delivery>(reply.payload()), reply.text().substr(sizeof(Delivery))};
+      const auto label = read_as<Delivery>(reply.payload());
+      const std::string text = reply.text().substr(sizeof label);
+      const size_t note_bytes = text.size() - label.enclosed;
+      if (label.part != Delivery::Part::kPass)
+        return Part{label, text.substr(0, note_bytes), text.substr(note_bytes)};
+      return Part{
+          label, text.substr(0, note_bytes), {}, read_all<Range>(reply.payload().last(label.enclosed))};
     }
     return std::nullopt;
   }

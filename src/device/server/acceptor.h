@@ -49,6 +49,7 @@ class Acceptor {
   Duration tidy();
   void accept(Listener& listener);
   void advance(Place caller);
+  void warn_of_old(const Identity& who);
   bool shake_hands(Place caller);
   device::Admission admit(const Caller& caller);
   bool conclude(Caller& caller);
@@ -66,6 +67,7 @@ class Acceptor {
   Listener tcp_;
   Listener rings_;
   Instant next_restore_;
+  Instant next_warning_;
   Instant resume_at_{};        // of listeners that ran out of descriptors
   std::list<Caller> callers_;  // oldest first
   std::atomic<bool> stopping_ = false;

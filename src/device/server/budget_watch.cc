@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "core/base/cgroup.h"
+#include "core/base/numa.h"
 #include "core/config/runtime_folder.h"
 #include "device/server/configure.h"
 
@@ -37,6 +37,7 @@ uint64_t part_of(uint64_t total, std::vector<device::Sharer> others, uint64_t ha
 std::vector<LimitedGroup> publish(Pool& pool, uint64_t wanted) {
   std::vector<LimitedGroup> groups;
   if (counts_against_limits(pool.memory_file())) groups = limited_groups(MemoryLimit::kAny);
+  if (const auto nodes = bound_nodes(pool.memory_file())) groups.insert(groups.begin(), *nodes);
   device::Cgroups ids{};
   for (size_t level = 0; level < std::min(groups.size(), ids.size()); ++level) ids[level] = groups[level].id;
   pool.show_neighbours(ids, wanted);

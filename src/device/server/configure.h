@@ -14,8 +14,6 @@ std::vector<unsigned> neighbours_of(const cluster::Config& config, unsigned inde
 uint64_t memory_budget_for(const cluster::Config& config, unsigned index);
 bool overcommits(const cluster::Config& config, unsigned index);
 
-device::CacheMembers cache_members(const cluster::Config& config);
-
 DeviceFile file_for(const cluster::Config& config, unsigned index);
 
 }  // namespace tenure::server

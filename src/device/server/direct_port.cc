@@ -25,8 +25,7 @@ std::optional<DirectPort::Request> DirectPort::parse(ByteView payload, const Win
 
 std::unique_ptr<DirectPort> DirectPort::open(net::Pipe& pipe, const device::Session& session) {
   const Identity& who = session.identity;
-  const bool may = pipe.is_sound_ring() && session.features.has(Feature::kDirect) &&
-                   who.role == Role::kWorker && who.purpose == Purpose::kBulk;
+  const bool may = pipe.is_sound_ring() && who.role == Role::kWorker && who.purpose == Purpose::kBulk;
   return may ? std::make_unique<DirectPort>(pipe) : nullptr;
 }
 

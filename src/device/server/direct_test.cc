@@ -311,7 +311,7 @@ TEST_P(DirectTest, TheDeviceLetsGoOfARegionThatHasEnded) {
 
 TEST_P(DirectTest, OnlyWholeFilesInMemoryAreMappedAndOnlyForAWorkerThatCanStopACopy) {
   using Answer = net::Board::Answer;
-  RawClient client(pool_->server().endpoint(), credential(worker_id_), kOwnFeatures);
+  RawClient client(pool_->server().endpoint(), credential(worker_id_));
   const std::shared_ptr<net::Board> board = client.pipe->ring()->board();
   const auto offer = [&](const Fd& file, uint64_t offset, uint64_t size) {
     board->windows[0].offset = offset;

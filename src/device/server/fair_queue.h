@@ -6,20 +6,17 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
 
-#include "device/server/limits.h"
+#include "core/base/units.h"
 
 namespace tenure::server {
 
 class FairQueue {
  public:
-  // One account's clock. It lives as long as the queue.
+  // One account's clock.
   struct Share {
     Duration used{};
   };
-
-  Share& share_of(Account account) { return shares_[account]; }
 
   // The lowest goes first.
   Duration rank(const Share& share) const { return std::max(share.used, front_ - kMostSaved); }
@@ -34,7 +31,6 @@ class FairQueue {
   // What an idle account may save up. It covers a burst of small requests.
   static constexpr Duration kMostSaved = 200us;
 
-  std::map<Account, Share> shares_;
   Duration front_{};  // the highest clock that has been served
 };
 

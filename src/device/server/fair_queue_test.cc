@@ -7,7 +7,7 @@ namespace {
 
 class FairQueueTest : public testing::Test {
  protected:
-  FairQueue::Share& host(unsigned head) { return queue_.share_of({Role::kWorker, static_cast<Head>(head)}); }
+  FairQueue::Share& host(unsigned head) { return shares_.at(head); }
 
   // Each host always has work, in pieces of its own cost. Returns the time that each got.
   std::vector<Duration> serve(const std::vector<Duration>& costs, Duration total) {
@@ -25,6 +25,7 @@ class FairQueueTest : public testing::Test {
   }
 
   FairQueue queue_;
+  std::array<FairQueue::Share, 10> shares_;
 };
 
 TEST_F(FairQueueTest, HostsGetEqualTimeWhateverTheirRequestsCost) {

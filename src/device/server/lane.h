@@ -1,14 +1,17 @@
 // A set of connections that one thread at a time serves, in rounds.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <bitset>
+#include <deque>
 #include <list>
 
 #include "core/base/mutex.h"
 #include "core/net/cuts.h"
 #include "core/net/spinner.h"
 #include "device/server/connection.h"
-#include "device/server/fair_queue.h"
+#include "device/server/line.h"
 #include "device/server/roster.h"
 
 namespace tenure::server {
@@ -66,6 +69,7 @@ class Lane {
   // These are safe from any thread.
   void adopt(Arrival arrival);
   void ring(std::optional<Head> head);
+  void tell(std::optional<Head> head);
   void recall_loans();
   void begin_sweeping();
   Purpose purpose() const { return purpose_; }
@@ -74,12 +78,14 @@ class Lane {
   const Tally& tally() const { return tally_; }
 
  private:
+  struct Client;
   // Connections that stream have one, and all others another. The two get equal time, as in a worker, so no
   // number of single pieces can starve a long transfer.
-  struct Line {
-    FairQueue accounts;
-    FairQueue::Share share;
+  struct Queue {
+    Line<Client> line;
+    FairQueue::Share share{};
   };
+  enum class State : uint8_t { kIdle, kWaiting, kTimed };  // in no list, in a line or being served, in timed_
 
   struct Client {
     Client(Arrival& arrival, Lane& lane)
@@ -89,14 +95,16 @@ class Lane {
           on_roster(std::move(arrival.place)) {}
 
     std::atomic<Lane*> home;
-    Line* line = nullptr;
-    FairQueue::Share* share = nullptr;  // in that line
+    Queue* queue = nullptr;
+    Line<Client>::Party* party = nullptr;  // in that queue
+    State state = State::kIdle;
+    Instant since{};  // the earliest that the work for which it waits can have come
     Connection connection;
     const std::unique_ptr<Roster::Entry> on_roster;
     std::list<Client>::iterator place;
     std::optional<net::Poller::Entry> entry;  // none while it is cut off
-    bool active = false;                      // in active_
     bool polled = false;                      // in polled_
+    bool untold = false;                      // in untold_
     uint64_t progress_seen = 0;
     Instant counted_until{};  // among a transfer lane's movers
     Instant last_moved{};
@@ -109,29 +117,32 @@ class Lane {
     std::vector<Arrival> arrivals;
     std::list<Client> moved_here;
     std::bitset<kMaxHeads> agents_rung;
+    std::bitset<kMaxHeads> workers_told;
     bool managers_rung = false;
+    bool managers_told = false;
     bool loans_granted = false;
     bool loans_recalled = false;
     bool sweep_overdue = false;
   };
 
+  void post(absl::FunctionRef<void(Mail&)> write);
   void loan_granted();
   void poll(Instant now);
-  void look();
+  void look(Instant now);
   void stop_polling(Client& client);
   void tidy();
   void open_mail();
   void ring_clients(const Mail& mail);
+  void tell_one();
   void watch(Client& client);
-  void choose_line(Client& client);
   void activate(Client& client);
   bool is_cut(Client& client);
   void serve_round(Instant now);
-  void serve_beats_first();
-  void execute(Client& client);
-  Duration settle_round(Instant now);
+  void serve_beats_first(Instant now);
+  void execute(Client& client, Instant now);
+  void send_due_replies(Instant now);
+  void settle(Client& client, Instant now);
   Duration note_traffic(Client& client, Instant now);
-  DeviceTime settle(Client& client);
   Lane* better_lane(Client& client, Instant now);
   void hand_over(Client& client, Lane& to, Instant now);
   unsigned load(Instant now) const;
@@ -148,14 +159,18 @@ class Lane {
 
   net::Poller poller_;
   std::list<Client> clients_;
-  std::vector<Client*> active_;  // those that epoll alone would not bring back in time
-  std::vector<Client*> polled_;  // rings that it looks at, in place of being rung
-  bool news_ = false;            // a client has been activated since the last round
-  bool sweeps_ = false;          // a step before each round
-  Line singles_;
-  Line streams_;
-  FairQueue lines_;
-  Instant next_work_ = Instant::max();
+  std::vector<std::pair<Instant, Client*>> timed_;  // with when each has work of its own
+  std::vector<Client*> polled_;                     // rings that it looks at, in place of being rung
+  bool sweeps_ = false;                             // a step before each round
+  std::deque<Client*> untold_;                      // may have news
+  Instant tell_by_{};
+  Queue singles_;
+  Queue streams_;
+  FairQueue queues_;
+  unsigned queued_ = 0;                // clients in both
+  Instant next_due_ = Instant::max();  // no later than any in timed_
+  Duration earned_{};                  // in this round
+  Instant polled_at_{};                // whatever it finds next has come since
   Instant sockets_busy_until_{};
   Instant sockets_seen_{};
   Instant next_tidy_{};

@@ -14,8 +14,8 @@ unsigned settle(LoadMeter& meter, double cores) {
 
 TEST(LoadMeter, AsksForThreadsInProportionToTheLoad) {
   LoadMeter meter;
-  EXPECT_EQ(settle(meter, 0.3), 1);
-  EXPECT_EQ(settle(meter, 2.5), 5);
+  EXPECT_EQ(settle(meter, 0.8), 1);
+  EXPECT_EQ(settle(meter, 2.75), 5);
   EXPECT_EQ(settle(meter, 20), 8);
   EXPECT_EQ(settle(meter, 0.9), 2);
   EXPECT_EQ(meter.threads_for(0s, 1s, 8), 1);
@@ -30,8 +30,8 @@ TEST(LoadMeter, ThreadsThatAreAlwaysBusyGetHelpWithinMilliseconds) {
 
 TEST(LoadMeter, ALoadNearTheLimitDoesNotWakeAThreadOverAndOver) {
   LoadMeter meter;
-  ASSERT_EQ(settle(meter, 0.65), 2);
-  EXPECT_EQ(settle(meter, 0.55), 2);
+  ASSERT_EQ(settle(meter, 0.9), 2);
+  EXPECT_EQ(settle(meter, 0.8), 2);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Links that use their callers' memory, with and without threads, against a server.
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <random>
@@ -24,7 +25,8 @@ class Mirror : public Echo {
     }
     const bool refuses = op == Op::kFence;
     if (refuses) payload = {};
-    const ReplyHeader header{static_cast<uint32_t>(payload.size()), refuses ? Status::kDenied : Status::kOk};
+    const ReplyHeader header{.size = static_cast<uint32_t>(payload.size()),
+                             .status = refuses ? Status::kDenied : Status::kOk};
     const std::span frame = reply.prepare(sizeof header + payload.size());
     std::copy_n(payload.begin(), payload.size(), std::ranges::copy(bytes_of(header), frame.begin()).out);
     reply.commit(frame.size());
@@ -118,6 +120,18 @@ class LoansTest : public testing::TestWithParam<std::tuple<Via, bool>> {
   Caller caller;
 };
 INSTANTIATE_TEST_SUITE_P(, LoansTest, testing::Combine(testing::ValuesIn(kVias), testing::Bool()));
+
+TEST_P(LoansTest, ALoopCanBeLeftUntilAReplyMakesItsDescriptorReadable) {
+  EXPECT_TRUE(eventually(loop, [&] { return loop.doze() > loop.now(); }));
+  lend(caller, 64, this);
+  for (loop.flush(); caller.payloads.empty(); loop.turn(Instant())) {
+    pollfd watched{.fd = loop.descriptor(), .events = POLLIN};
+    if (loop.doze() > loop.now()) {
+      ASSERT_EQ(poll(&watched, 1, 60'000), 1);
+    }
+  }
+  EXPECT_TRUE(came_back(0));
+}
 
 TEST_P(LoansTest, LargeRepliesArePlacedByTheThreadThatMovesThem) {
   lend(caller, kPiece, this);

@@ -6,6 +6,7 @@ namespace {
 // Sends each payload back.
 class Mirror : public Echo {
  public:
+  DeviceInfo info() const override { return {.id = DeviceId{1}, .blocks = 1}; }
   DeviceTime execute(device::Lane /*lane*/, const device::Session& session, Op /*op*/, ByteView payload,
                      device::ReplyBuffer& reply, DeviceTime now) override {
     if (session.identity.role == Role::kWorker) served_before_worker = served.load();
@@ -54,11 +55,9 @@ class PackedFramesTest : public testing::TestWithParam<Via> {
   ~PackedFramesTest() override { backend_.let_go(); }
 
   Credential credential(const Identity& who) const { return {who, key_of(options_.root_key, who)}; }
-  RawClient raw_client(const Identity& who, Features offer = kOwnFeatures) {
-    return {server_.endpoint(), credential(who), offer};
-  }
-  bool gets_packed_replies(const Identity& who, Features offer) {
-    RawClient client = raw_client(who, offer);
+  RawClient raw_client(const Identity& who) { return {server_.endpoint(), credential(who)}; }
+  bool gets_packed_replies(const Identity& who) {
+    RawClient client = raw_client(who);
     client.send(frame_of(Op::kStore, Bytes(4096)));
     return client.next_reply().value().payload.size() != 4096;
   }
@@ -89,10 +88,22 @@ TEST_P(PackedFramesTest, ABatchCrossesWholeAndBetweenMachinesInAFifthOfItsBytes)
       << link->progress();
 }
 
-TEST_P(PackedFramesTest, RepliesArePackedOnlyOnOfferAndNeverIfTheyMayBeData) {
-  EXPECT_EQ(gets_packed_replies(kClaimer, kOwnFeatures), GetParam() == Via::kEncrypted);
-  EXPECT_FALSE(gets_packed_replies(kClaimer, {}));
-  EXPECT_FALSE(gets_packed_replies({.role = Role::kWorker, .purpose = Purpose::kBulk}, kOwnFeatures));
+TEST_P(PackedFramesTest, RepliesArePackedOnlyBetweenMachinesAndNeverIfTheyMayBeData) {
+  EXPECT_EQ(gets_packed_replies(kClaimer), GetParam() == Via::kEncrypted);
+  EXPECT_FALSE(gets_packed_replies({.role = Role::kWorker, .purpose = Purpose::kBulk}));
+}
+
+TEST_P(PackedFramesTest, ALoadOfAnyDataIsNotPackedOnTheLinkForClaims) {
+  RawClient client = raw_client(kClaimer);
+  const auto is_packed = [&](const std::vector<Range>& ranges) {
+    client.send(frame_of(Op::kLoad, bytes_of_all(ranges)));
+    return client.next_reply().value().payload.size() != ranges.size() * sizeof(Range);
+  };
+  std::vector<Range> ranges(200, {Address{kBlockBytes}, 8});
+  ranges.back().address = Address{kBlockBytes - 8};
+  EXPECT_FALSE(is_packed(ranges));
+  ranges.pop_back();
+  EXPECT_EQ(is_packed(ranges), GetParam() == Via::kEncrypted);
 }
 
 TEST_P(PackedFramesTest, OneThatIsMalformedOrStandsForTooMuchEndsTheConnection) {

@@ -1,13 +1,15 @@
 #include "device/server/pool.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <condition_variable>
 
-#include "core/base/cgroup.h"
+#include "core/base/numa.h"
 #include "core/config/keys.h"
 #include "core/runtime/loan.h"
 
@@ -22,6 +24,12 @@ constexpr Duration kLogHung = 10s;
 Duration rest_after_saving(size_t records) {
   if (records >= 4096) return 0s;
   return records >= 256 ? 2ms : 10ms;
+}
+
+bool is_in_ram(const std::filesystem::path& file) {
+  struct statfs system {};
+  return statfs(file.c_str(), &system) == 0 &&
+         (system.f_type == TMPFS_MAGIC || system.f_type == HUGETLBFS_MAGIC);
 }
 
 // Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
@@ -49,8 +57,6 @@ void repeat(const char* job, const std::stop_token& stop, const std::function<Du
 Pool::Pool(const PoolOptions& options)
     : last_writer_(log::last_writer(options.log, options.device.first_block, options.device.blocks)),
       clock_(resume_clock(device::kept_clock(options.device.memory), last_writer_)),
-      displacement_(options.log, options.server.index, options.server.root_key, options.server.next_root_key,
-                    options.check_log_folder),
       server_(complete(options.server)),
       device_(complete(options), device_now()),
       log_(
@@ -59,15 +65,14 @@ Pool::Pool(const PoolOptions& options)
       ring_path_(options.server.ring_socket),
       memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
-      moves_(device_, options.server.index, options.server.root_key, options.server.next_root_key),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
                 [this] { return problem(); }, settle_roots(options.server),
-                [this] { return server_.lacking(Feature::kManyDevices); },
-                [this] { return device_.traffic(); }, [this](Head head) { return device_.is_banned(head); },
-                [this](ByteView news, DeviceTime now) { return moves_.exchange(service_lane_, news, now); }},
+                [this] { return device_.traffic(); }, [this](Head head) { return device_.is_banned(head); }},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }) {
-  service_.note_members(options.device.members);
+  service_.note_seeds(options.device.members);
+  if (!is_in_ram(memory_file()))
+    spdlog::warn("{} is on neither tmpfs nor hugetlbfs; is its file system mounted?", memory_path_.string());
   options.before_serving(*this);
   device_.tend_capacity(device_now());
   tender_ = std::jthread([this](const std::stop_token& stop) { tend_memory(stop); });
@@ -86,7 +91,6 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
   // An agent's key may have been revoked since it connected.
   const Status standing =
       caller.role == Role::kWorker ? Status::kDenied : device_.admit(lane, caller, now).status;
-  service_lane_ = lane;
   service_.execute(caller, standing, op, payload, reply, now);
   return now;
 }
@@ -104,6 +108,7 @@ void Pool::note_places(const std::filesystem::path& memory, const std::filesyste
     return one != other && !equivalent(one, other, missing);
   };
   memory_is_elsewhere_ = differ(memory, memory_path_);
+  memory_is_hidden_ = differ(memory_file(), memory_path_);
   rings_are_elsewhere_ = !ring_socket.empty() && differ(ring_socket, ring_path_);
 }
 
@@ -132,6 +137,12 @@ std::string Pool::problem() const {
         "cluster.toml no longer has its memory at {}, so its next start would lose its claims; undo that "
         "edit, "
         "or restart it when they can be spared",
+        memory_path_.string());
+  }
+  if (memory_is_hidden_) {
+    return fmt::format(
+        "{} no longer names its memory, so its next start would lose its claims; undo the mount or the move "
+        "that hides it, or restart it when they can be spared",
         memory_path_.string());
   }
   if (rings_are_elsewhere_) {
@@ -180,16 +191,19 @@ std::vector<uint64_t> Pool::settle_roots(const ServerOptions& server) {
 device::DeviceOptions Pool::complete(const PoolOptions& options) {
   device::DeviceOptions device = options.device;
   device.lanes = options.server.lanes.total();
+  device.cores = options.server.lanes.cores;
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  device.tell = std::bind_front(&Server::tell, &server_);
   device.call_sweepers = [this] { server_.call_sweepers(); };
   device.has_worker = std::bind_front(&Server::has_worker, &server_);
   device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
   device.memory_left = [file = device.memory](uint64_t resident) {
-    return memory_left(MemoryLimit::kHard, counts_against_limits(file) ? resident : 0);
+    const uint64_t left = memory_left(MemoryLimit::kHard, counts_against_limits(file) ? resident : 0);
+    const std::optional<LimitedGroup> nodes = bound_nodes(file);
+    return nodes ? std::min(left, nodes->left(0)) : left;
   };
   device.milestone_key = options.server.root_key;
-  device.displacement = displacement_.kept();
   device.clock = device_now;
   device.clock_origin = clock_.origin;
   if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;
@@ -200,7 +214,6 @@ void Pool::save_log(const std::stop_token& stop) {
   repeat(
       "log", stop,
       [&] {
-        displacement_.keep(device_.displacement(), device_now());
         size_t saved = 0;
         do {
           saved = device_.drain_log(*log_, device_now());

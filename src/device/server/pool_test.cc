@@ -40,7 +40,7 @@ class LargeAccessTest : public PoolTest {
     worker_id_.purpose = Purpose::kBulk;
     reconnect();
   }
-  void reconnect() { client_.emplace(pool_->server().endpoint(), credential(worker_id_), kOwnFeatures); }
+  void reconnect() { client_.emplace(pool_->server().endpoint(), credential(worker_id_)); }
   void begin(Op op, uint64_t address, uint32_t length, uint32_t sent = 0) {
     client_->send(bytes_of(RequestHeader{uint32_t{sizeof(Range)} + sent, op}));
     client_->send(bytes_of(Range{Address{address}, length}));

@@ -17,8 +17,8 @@ int vital(const Identity& who) {
 
 }  // namespace
 
-Roster::Entry::Entry(Roster& roster, const Identity& who, Features features, const Fd& socket)
-    : roster_(roster), who_(who), features_(features), socket_(socket.get()) {
+Roster::Entry::Entry(Roster& roster, const Identity& who, const Fd& socket)
+    : roster_(roster), who_(who), socket_(socket.get()) {
   const MutexLock lock(roster.mutex_);
   Holder& own = roster.accounts_[Account::of(who)];
   own.entries.push_back(this);
@@ -37,16 +37,6 @@ Roster::Entry::Entry(Roster& roster, const Identity& who, Features features, con
 Roster::Entry::~Entry() {
   const MutexLock lock(roster_.mutex_);
   roster_.remove(roster_.accounts_[Account::of(who_)], this);
-}
-
-std::vector<std::pair<Role, Head>> Roster::lacking(Feature feature) const {
-  const MutexLock lock(mutex_);
-  std::vector<std::pair<Role, Head>> found;
-  const auto lacks = [feature](const Entry* entry) { return !entry->features_.has(feature); };
-  for (const auto& [account, holder] : accounts_) {
-    if (std::ranges::any_of(holder.entries, lacks)) found.emplace_back(account.role, account.head);
-  }
-  return found;
 }
 
 bool Roster::has_worker(Head head, Incarnation incarnation) const {

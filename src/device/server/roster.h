@@ -11,7 +11,6 @@
 
 #include "core/base/mutex.h"
 #include "core/base/system.h"
-#include "core/protocol/features.h"
 #include "device/server/limits.h"
 
 namespace tenure::server {
@@ -22,7 +21,7 @@ class Roster {
   // A connection's place. Destroy it before its socket is closed.
   class Entry {
    public:
-    Entry(Roster& roster, const Identity& who, Features features, const Fd& socket);
+    Entry(Roster& roster, const Identity& who, const Fd& socket);
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
@@ -33,14 +32,11 @@ class Roster {
 
     Roster& roster_;
     const Identity who_;
-    const Features features_;
     const int socket_;
   };
 
   Roster(size_t most_each, size_t most) : most_each_(most_each), most_(most) {}
 
-  // Those with a connection that lacks the feature.
-  std::vector<std::pair<Role, Head>> lacking(Feature feature) const;
   bool has_worker(Head head, Incarnation incarnation) const;
   // Whether it has room to spare for a connection that its client can do without.
   bool has_room_for_extra(const Identity& who) const;

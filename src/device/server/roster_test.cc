@@ -15,7 +15,7 @@ TEST(Roster, StripesLeaveHalfOfAHostsRoomAndOfTheDevices) {
   for (const uint16_t head : {0, 1}) {
     for (int count = 0; count < 2; ++count) {
       EXPECT_TRUE(roster.has_room_for_extra(worker(head)));
-      entries.emplace_back(roster, worker(head), kOwnFeatures, none);
+      entries.emplace_back(roster, worker(head), none);
     }
     EXPECT_FALSE(roster.has_room_for_extra(worker(head)));
   }

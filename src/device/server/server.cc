@@ -89,8 +89,7 @@ bool Server::Parts::can_take(const Identity& who) {
 
 void Server::Parts::assign(Arrival arrival) {
   if (arrival.is_stripe && !roster.has_room_for_extra(arrival.session.identity)) return;
-  arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.session.features,
-                                                  arrival.pipe->socket());
+  arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.pipe->socket());
   const Purpose purpose = lanes_for(arrival.session.identity);
   const auto rank = [&](const Lane& lane) {
     return std::pair(lane.purpose() != purpose || std::ranges::count(kin.transfers, &lane) > 0,
@@ -120,14 +119,15 @@ void Server::start(Backend& backend) {
 
   const auto serve = [&](Purpose purpose, std::function<unsigned()> free_cores) -> const LaneThreads& {
     return parts_->threads.emplace_back(by_purpose[purpose], kThreadNames[raw(purpose)],
-                                        std::move(free_cores));
+                                        std::move(free_cores),
+                                        purpose == Purpose::kClaims ? parts_->options.cores : CoreShare());
   };
   const LaneThreads& claims = serve(Purpose::kClaims, [&counts] { return counts.claims; });
   // These poll, so they get only the cores that claims leave.
   serve(Purpose::kBulk, [&counts, &claims] { return counts.cores - std::min(counts.cores, claims.awake()); });
   const auto one_core = [] { return 1U; };
   for (Lane* lane : parts_->kin.transfers)
-    parts_->threads.emplace_back(std::vector{lane}, "transfers", one_core, /*give_way=*/true);
+    parts_->threads.emplace_back(std::vector{lane}, "transfers", one_core, CoreShare(), /*give_way=*/true);
   for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, one_core);
 }
 
@@ -151,8 +151,10 @@ void Server::call_sweepers() {
 
 void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
 
-std::vector<std::pair<Role, Head>> Server::lacking(Feature feature) const {
-  return parts_->roster.lacking(feature);
+void Server::tell(std::optional<Head> head) {
+  for (Lane& lane : parts_->lanes) {
+    if (lane.purpose() == (head ? Purpose::kClaims : Purpose::kWatch)) lane.tell(head);
+  }
 }
 
 bool Server::has_worker(Head head, Incarnation incarnation) const {

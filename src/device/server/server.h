@@ -4,6 +4,7 @@
 
 #include "device/server/backend.h"
 #include "device/server/clock.h"
+#include "device/server/core_share.h"
 #include "device/server/limits.h"
 
 namespace tenure::server {
@@ -31,6 +32,7 @@ struct ServerOptions {
   DeviceIndex index{};  // credentials for any other are refused
   bool encrypt_loopback = false;
   LaneCounts lanes = LaneCounts::to_suit();
+  CoreShare cores;             // for the threads of claims
   std::filesystem::path cuts;  // see core/net/cuts.h; empty: none
   Duration handshake_limit = 5s;
   Limits limits;
@@ -61,7 +63,8 @@ class Server {
 
   Endpoint endpoint() const;  // REQUIRES: start() has returned
 
-  // These three are safe from any thread.
+  // These four are safe from any thread.
+  void tell(std::optional<Head> head);  // sends their news to that head's workers, or else to the managers
   void call_sweepers();
   void ring(std::optional<Head> head);  // sends kRung to that head's agent, or with no head to the managers
   ServerCounters counters() const;
@@ -69,8 +72,6 @@ class Server {
   bool is_crowded() const;
   // Whether a worker of that incarnation has a connection open. Safe from any thread.
   bool has_worker(Head head, Incarnation incarnation) const;
-  // The parties with a connection that lacks the feature.
-  std::vector<std::pair<Role, Head>> lacking(Feature feature) const;
 
  private:
   struct Parts;

@@ -1,3 +1,4 @@
+#include <sodium.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -15,6 +16,7 @@ struct Order {
   uint64_t reply_bytes = 0;
   bool block = false;
   uint32_t work_us = 0;
+  bool noise = false;  // the reply cannot be packed
 };
 
 class Scripted : public Echo {
@@ -41,6 +43,7 @@ class Scripted : public Echo {
     const ReplyHeader header{.size = static_cast<uint32_t>(order.reply_bytes), .now = now};
     const std::span frame = reply.prepare(sizeof header + header.size);
     std::fill(frame.begin(), frame.end(), std::byte{});
+    if (order.noise) randombytes_buf_deterministic(frame.data(), frame.size(), Key().data());
     std::ranges::copy(bytes_of(header), frame.begin());
     if (op == Op::kStore) std::copy_n(payload.begin(), payload.size(), frame.begin() + sizeof header);
     reply.commit(frame.size());
@@ -241,7 +244,7 @@ TEST_P(ServerTest, ARequestRunsOnlyOnceItsLastByteHasCome) {
 TEST_P(ServerTest, AClientThatDoesNotReadIsNotServedUntilItDoes) {
   constexpr unsigned kRequests = 200;
   RawClient client = raw_client(worker(1));
-  for (unsigned i = 0; i < kRequests; ++i) client.send(request({.reply_bytes = 1 << 20}));
+  for (unsigned i = 0; i < kRequests; ++i) client.send(request({.reply_bytes = 1 << 20, .noise = true}));
   for (unsigned i = 0; i < 100; ++i) ASSERT_TRUE(serves_others());
   EXPECT_LT(backend_.served().size() - 100, 50);  // what the kernel's buffers hold, and one more
   for (unsigned i = 0; i < kRequests; ++i) ASSERT_EQ(client.next_reply().value().payload.size(), 1 << 20);

@@ -24,7 +24,6 @@ bool is_allowed(const Identity& caller, const ServiceRequest& request) {
       return manager || (agent && caller.head == request.head);
     case ServiceCall::kQuestions:
     case ServiceCall::kAnswer:
-    case ServiceCall::kMoves:
       return agent;
   }
   return false;
@@ -32,7 +31,7 @@ bool is_allowed(const Identity& caller, const ServiceRequest& request) {
 
 bool is_well_formed(const ServiceRequest& request, ByteView rest) {
   const bool readable = request.length <= kServicePieceBytes && request.offset <= INT64_MAX / 2;
-  return request.call >= ServiceCall::kReport && request.call <= ServiceCall::kMoves &&
+  return request.call >= ServiceCall::kReport && request.call <= ServiceCall::kAnswer &&
          raw(request.head) < kMaxHeads && request.zero == decltype(request.zero){} &&
          (request.call != ServiceCall::kReadLog || readable) &&
          rest.size() <= (request.call == ServiceCall::kAnswer ? kServicePieceBytes : kMaxNoticeBytes);
@@ -86,8 +85,6 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
     case ServiceCall::kAnswer:
       if (request.id != 0 && options_.is_banned(caller.head)) return Status::kBanned;
       return questions_.answer(caller.head, request, rest);
-    case ServiceCall::kMoves:
-      for (const MoveNews& news : options_.exchange_moves(rest, now)) append(out, bytes_of(news));
   }
   return Status::kOk;
 }
@@ -98,9 +95,12 @@ void Service::note_key(const Identity& who, bool under_next_root) {
   (under_next_root ? on_next_key_ : on_root_key_).emplace(who.role, who.head);
 }
 
-void Service::note_members(const device::CacheMembers& members) {
+void Service::note_seeds(const MemberSettings& seeds) {
   const MutexLock lock(mutex_);
-  members_ = members;
+  ended_.clear();
+  for (const auto& [head, seed] : seeds) {
+    if (seed == MemberSetting::seed(seed.holder(), false)) ended_[head] = seed.holder();
+  }
 }
 
 std::string Service::report(DeviceTime now) {
@@ -120,9 +120,9 @@ std::string Service::report(DeviceTime now) {
                        {"problem", options_.problem()},
                        {"memory_lost_at_ns", lost_at ? Json(lost_at->time_since_epoch().count()) : Json()},
                        {"roots", options_.roots},
-                       {"narrow", options_.narrow()},
+                       {"narrow", Json::array()},  // or a command of 0.5.1 would add no 17th device
                        {"traffic", options_.traffic()},
-                       {"members", members_},
+                       {"ended", ended_},
                        {"on_root_key", on_root_key_},
                        {"on_next_key", on_next_key_},
                        {"notices", std::move(notices)}};

@@ -20,15 +20,8 @@ class Service {
     std::function<void(Head)> ring;
     std::function<std::string()> problem;  // what is wrong with this device; empty if nothing is
     std::vector<uint64_t> roots;           // the fingerprints of its root key, and of the next if it has one
-    // The connected parties that can use only 16 devices.
-    std::function<std::vector<std::pair<Role, Head>>()> narrow = [] {
-      return std::vector<std::pair<Role, Head>>();
-    };
     std::function<TrafficByHead()> traffic = [] { return TrafficByHead(); };
     std::function<bool(Head)> is_banned = [](Head) { return false; };
-    std::function<std::vector<MoveNews>(ByteView, DeviceTime)> exchange_moves = [](ByteView, DeviceTime) {
-      return std::vector<MoveNews>();
-    };
   };
 
   Service(ServerOptions options, DeviceTime now);
@@ -40,7 +33,7 @@ class Service {
   // Safe from any thread. That daemon has been admitted, for its beats or polls.
   void note_key(const Identity& who, bool under_next_root);
   // Safe from any thread.
-  void note_members(const device::CacheMembers& members);
+  void note_seeds(const MemberSettings& seeds);
 
  private:
   struct Notice {
@@ -62,7 +55,7 @@ class Service {
   std::optional<DeviceTime> lost_at_;
 
   Mutex mutex_;
-  device::CacheMembers members_ ABSL_GUARDED_BY(mutex_);
+  std::map<Head, uint32_t> ended_ ABSL_GUARDED_BY(mutex_);  // see DeviceReport
   std::set<std::pair<Role, Head>> on_root_key_ ABSL_GUARDED_BY(mutex_);
   std::set<std::pair<Role, Head>> on_next_key_ ABSL_GUARDED_BY(mutex_);
 };

@@ -84,10 +84,9 @@ class RawClient {
     return entry.revents;
   }
 
-  RawClient(const Endpoint& endpoint, const Credential& credential, Features offer = {}) {
+  RawClient(const Endpoint& endpoint, const Credential& credential) {
     Fd socket = connect(endpoint);
     net::ClientHandshake handshake(credential, false);
-    handshake.greet({}, offer);
     net::send_some(socket, handshake.hello(), {});
     while (!handshake.room().empty()) {
       wait_for(socket, POLLIN);

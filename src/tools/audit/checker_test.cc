@@ -314,8 +314,32 @@ TEST_F(Rules, NoSweepIsOwedOnAServerThatThePoolHasLeft) {
 
   Record own_agent = agent(raw(kBob.head), raw(kBob.incarnation));
   own_agent.cause = FenceCause::kDeviceLost;
+  cas(kManager, 10, held_by(kAnn), kFree, 4);
   claim(kBob, 20);
   fence(kBob, 1, own_agent);
+  pass(11s);
+  EXPECT_THAT(broken(), ElementsAre(kReclaim));
+}
+
+TEST_F(Rules, SweepsAreOwedAgainOnceTheServerLetsAHostAttach) {
+  fence(kAnn, 4);
+  pass(6s);
+  Record mover = kManager;
+  mover.cause = FenceCause::kDeviceLost;
+  fence(kBob, 0, mover);
+  pass(1min);
+  attach(worker(2, 0, 2));
+  pass(3s);
+  EXPECT_THAT(broken(), IsEmpty());
+  pass(2s);
+  EXPECT_THAT(broken(), ElementsAre(kReclaim));
+}
+
+TEST_F(Rules, AFenceForALostDeviceExcusesNothingWhileClaimsGoOn) {
+  Record mover = kManager;
+  mover.cause = FenceCause::kDeviceLost;
+  fence(kAnn, 4, mover);
+  claim(kBob, 20);
   pass(11s);
   EXPECT_THAT(broken(), ElementsAre(kReclaim));
 }

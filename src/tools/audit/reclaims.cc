@@ -19,10 +19,6 @@ void Reclaims::add(Head head, Incarnation incarnation, BlockCount blocks, Device
   next_due_ = std::min(next_due_, due);
 }
 
-void Reclaims::forgive() {
-  for (auto& [key, debt] : debts_) debt.due = Duration::max();
-}
-
 Duration Reclaims::freed(Owner from, BlockCount blocks, DeviceTime now) {
   const auto found = debts_.find({from.head(), from.incarnation_bits()});
   if (found == debts_.end()) return {};
@@ -45,7 +41,8 @@ BlockCount Reclaims::not_yet_due() const {
 }
 
 std::vector<Reclaims::Debt> Reclaims::tick(DeviceTime now) {
-  clock_ += std::min(between(std::exchange(counted_until_, now), now), kLongestSilence);
+  const Duration passed = between(std::exchange(counted_until_, now), now);
+  if (is_in_use_) clock_ += std::min(passed, kLongestSilence);
   std::vector<Debt> overdue;
   if (clock_ <= next_due_) return overdue;
   next_due_ = Duration::max();

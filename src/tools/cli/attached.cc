@@ -67,12 +67,14 @@ Task<> until_none_is(Missing find_missing, Runtime& runtime, cluster::Config con
                       status.policy.pool.split.value(), config.devices.size()));
     }
     const std::string missing = find_missing(config, status);
-    // A device's address was edited while the cluster was down, and nothing else starts its servers.
+    // An address was edited while the cluster was down. Its memory has one path, so no other server has any.
+    std::bitset<kMaxDevices> readdressed;
     for (const unsigned device : in_pool(config.devices)) {
-      if (obstacle_in(status.devices[device].heads.header) != Status::kUnnamed || missing.empty()) continue;
-      Task<control::ChangeOutcome> moving = view.pool.move(DeviceIndex{} + device, std::nullopt, 1s);
-      co_await moving;
+      const control::Heads& heads = status.devices[device].heads;
+      readdressed[device] =
+          obstacle_in(heads.header) == Status::kUnnamed && is_own(config.devices[device], heads);
     }
+    if (readdressed.any() && !missing.empty()) co_await view.pool.name_servers(readdressed, 1s);
     if (missing.empty()) co_return;
     if (runtime.now() >= deadline) {
       throw std::runtime_error(fmt::format("after {} s, {}; see the daemons' output in {}", patience / 1s,

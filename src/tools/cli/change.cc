@@ -98,6 +98,11 @@ std::string explain_shortfall(const cluster::Path& dir, const control::ChangeOut
   return outcome.shortfall() + causes;
 }
 
+void require_complete(const Common& common, const control::ChangeOutcome& outcome) {
+  if (!outcome.complete())
+    throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
+}
+
 int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,
              nlohmann::json facts) {
   if (common.json) {
@@ -110,8 +115,7 @@ int conclude(const Common& common, const control::ChangeOutcome& outcome, const 
   } else if (outcome.complete()) {
     fmt::print("{}\n", done);
   }
-  if (!outcome.complete())
-    throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
+  require_complete(common, outcome);
   pass_on_edits(common);
   return 0;
 }

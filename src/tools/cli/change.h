@@ -58,6 +58,8 @@ std::string describe(const cluster::HostConfig& host);
 // Why a change is not complete. If it waits for managers, this asks the devices what the managers say.
 std::string explain_shortfall(const cluster::Path& dir, const control::ChangeOutcome& outcome);
 
+void require_complete(const Common& common, const control::ChangeOutcome& outcome);
+
 // Prints `done` if the change is complete, and otherwise what is missing. Returns the exit code.
 int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,
              nlohmann::json facts);

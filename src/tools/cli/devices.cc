@@ -1,14 +1,14 @@
-// `tenure device drain|undrain|remove|move`: retiring a device, or its server, while the pool runs.
+// `tenure device drain|undrain|remove`: retiring a device while the pool runs.
 #include <fmt/core.h>
 
 #include <thread>
 
 #include "control/offers/request.h"
 #include "control/pool/witness.h"
-#include "core/config/address.h"
 #include "core/config/deployment.h"
 #include "core/config/pids.h"
 #include "core/config/runtime_folder.h"
+#include "device/log/text.h"
 #include "tools/cli/change.h"
 #include "tools/cli/command.h"
 #include "tools/cli/drain_costs.h"
@@ -32,14 +32,7 @@ struct DeviceFlags {
   std::optional<unsigned> index;
   Duration wait = kUsualWait;
   bool force = false;
-  std::optional<std::string> from;
-  ChangeOptions change;
 };
-
-void require_complete(const Common& common, const control::ChangeOutcome& outcome) {
-  if (!outcome.complete())
-    throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
-}
 
 control::ChangeOutcome recorded(control::ChangeOutcome outcome) {
   if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
@@ -62,12 +55,15 @@ class DeviceConsole {
   control::ChangeOutcome drain_for_removal() {
     return recorded(loop_.run(view_->pool.drain_for_removal(index_)));
   }
-  control::ChangeOutcome remove() {
-    return recorded(loop_.run(view_->pool.remove(index_, std::chrono::system_clock::now())));
-  }
+  control::ChangeOutcome remove(DeviceTime at) { return recorded(loop_.run(view_->pool.remove(index_, at))); }
   void overrule_removals() { view_->pool.overrule_removals(); }
   control::Heads counts() { return loop_.run(view_->pool.heads(index_)); }
-  control::PoolStatus status() { return loop_.run(view_->pool.servers()); }
+  control::PoolStatus status(Duration timeout = control::Operator::kTimeout) {
+    return loop_.run(view_->pool.servers(timeout));
+  }
+  DrainReports reports(const control::PoolStatus& pool) {
+    return loop_.run(read_drain_reports(view_->pool, pool));
+  }
   void refuse_to_undo_removal() { view_->pool.refuse_to_undo_removal(status().policy, index_); }
 
   // The heads' counts are read one after another, so all may miss a claim that changes hands meanwhile. Its
@@ -172,6 +168,8 @@ bool awaits_a_device(const control::PoolStatus& pool) {
 
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
+  // First, since sets may evict from the moment of the order. A silent device holds that up only briefly.
+  DrainReports earlier = device.reports(device.status(1s));
   control::ChangeOutcome outcome = device.require(Duty::kDraining);
   if (device.is_among(outcome.unreached)) {
     if (std::ranges::count(outcome.unreached, Status::kBroken, &control::Unreached::why) == 0)
@@ -186,6 +184,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
   ServerName server = Roll::of(heads.header).server;
   device.stop_asking();  // a head has room for only a few requests
   const control::PoolStatus before = device.status();
+  if (earlier.empty()) earlier = device.reports(before);
   bool holds_off = awaits_a_device(before);
   // New memory that still waits for the policy does not drain yet, but grants nothing.
   const auto grants = [&heads] { return heads.grants() && heads.header.admitting != 0; };
@@ -225,7 +224,8 @@ int drain(const Common& common, const DeviceFlags& flags) {
                                            "{} blocks are still held on it. Wait longer, or take them with "
                                            "`tenure device remove {} --force`.",
                                            heads.held(), device.index());
-  const DrainCost cost = cost_of_device_drain(before, drain_reports(device.status()));
+  const control::PoolStatus after = device.status();
+  const DrainCost cost = cost_of_device_drain(earlier, device.reports(after), after);
   report(common,
          {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty}, {"cache", cost.counts}},
          fmt::format("Device {} grants no more claims, and {}{}", device.index(), state, cost.sentences));
@@ -303,8 +303,25 @@ void free_once_stopped(const cluster::Config& config, unsigned index) {
   cluster::release_retired_memory(config, index);
 }
 
+// As the pool records a removal.
+DeviceTime next_second() { return std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now()); }
+
+// The pool has no time for a removal by 0.5.0, or for one that it has forgotten, and `--since` needs one.
+int date_removal(const Common& common, DeviceIndex device) {
+  Console console(common);
+  const std::optional<DeviceTime> known =
+      console.loop.run(console.pool.servers()).policy.removed_at(raw(device));
+  const DeviceTime at = known.value_or(next_second());
+  return conclude(common, console.loop.run(console.pool.remove(device, at)),
+                  fmt::format("Device {} had left the pool by {}.", raw(device), log::format_time(at)),
+                  {{"index", raw(device)}, {"blocks_lost", nullptr}});
+}
+
 int remove_device(const Common& common, const DeviceFlags& flags) {
   cluster::Editor editor(common.dir);
+  const unsigned index = flags.index.value_or(0);
+  if (const auto& all = editor.config().devices; flags.force && index < all.size() && all[index].removed)
+    return date_removal(common, DeviceIndex{} + index);
   DeviceConsole device(common, flags);
   const std::string text = editor.without_device(device.index());
   const control::PoolStatus pool = device.status();
@@ -314,9 +331,12 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   if (!has_another(pool, device.index())) refuse_the_last();
   if (heads.ok()) heads = empty_out(device, pool.policy.devices[device.index()].duty, flags.force);
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
-  control::ChangeOutcome outcome = device.remove();
+  const DeviceTime removed_at = next_second();
+  control::ChangeOutcome outcome = device.remove(removed_at);
   std::erase_if(outcome.unreached, [&](const auto& each) { return raw(each.device) == device.index(); });
   if (!outcome.saved) require_complete(common, outcome);  // the next run needs the entry
+  // The edit stops the device, and its log shows that it is whole by reaching that second.
+  std::this_thread::sleep_for(std::min<Duration>(removed_at - std::chrono::system_clock::now(), 1s));
   editor.commit(text);
 
   const cluster::Config& config = editor.config();
@@ -337,21 +357,6 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   return 0;
 }
 
-int move_device(const Common& common, const DeviceFlags& flags) {
-  if (flags.force == flags.from.has_value()) {
-    throw std::invalid_argument(
-        "give either --from with the old server's address, or --force if that server is off for good");
-  }
-  if (flags.from) cluster::parse_address(*flags.from);
-  Console console(common);
-  const unsigned index = flags.index.value_or(0);
-  const std::string& address = console.config.device(index).address;
-  return conclude(
-      common, console.loop.run(console.pool.move(DeviceIndex{} + index, flags.from, flags.change.timeout)),
-      fmt::format("Device {} is now the server at {}.", index, address),
-      {{"index", index}, {"address", address}});
-}
-
 void which_device(CLI::App& app, DeviceFlags& flags) {
   add_count(app, "N", flags.index, "The device's index, counted from 0")->required();
 }
@@ -369,16 +374,6 @@ const Command kUndrain("device undrain", "Let a drained device grant claims agai
                          app.add_flag("--force", flags.force,
                                       "Even if its removal has begun, once that was interrupted");
                        });
-
-const Command kMove("device move", "Put a device's new server, at its address in cluster.toml, into use",
-                    move_device, [](CLI::App& app, DeviceFlags& flags) {
-                      which_device(app, flags);
-                      app.add_option("--from", flags.from,
-                                     "The old server, which stops serving first. Its claims end")
-                          ->type_name("ADDRESS");
-                      app.add_flag("--force", flags.force, "The old server is off for good");
-                      flags.change.add_timeout(app);
-                    });
 
 const Command kRemove("device remove", "Take a device out of the pool", remove_device,
                       [](CLI::App& app, DeviceFlags& flags) {

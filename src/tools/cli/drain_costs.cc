@@ -2,77 +2,65 @@
 
 #include <fmt/core.h>
 
+#include "control/pool/within.h"
+#include "core/config/keeper_file.h"
+
 namespace tenure::cli {
-namespace {
 
-DrainCost cost_of(DrainReport::Dropped dropped, std::string_view what, std::string_view taker) {
-  DrainCost cost{
-      {{"dropped_without_room", dropped.without_room}, {"dropped_out_of_reach", dropped.out_of_reach}}};
-  if (dropped.without_room > 0) {
-    cost.sentences += fmt::format(" Dropped {} {} values for which no other {} had room.",
-                                  dropped.without_room, what, taker);
+Task<DrainReports> read_drain_reports(control::Operator& pool, const control::PoolStatus& status) {
+  std::vector<Task<std::optional<control::Loaded<DrainReport>>>> reads;
+  for (size_t device = 0; device < status.devices.size(); ++device) {
+    control::ManagerPort& port = pool.port(DeviceIndex{} + device);
+    if (!status.devices[device].heads.ok() || !port.reader.features().has(Feature::kEvictionCounts)) continue;
+    reads.push_back(control::within(pool.runtime(), control::Operator::kTimeout,
+                                    control::read_region(port.reader, port.layout.drain_reports, kMaxHeads)));
   }
-  if (dropped.out_of_reach > 0) {
-    cost.sentences += fmt::format(" Dropped {} {} values because a device or a keeper was out of reach.",
-                                  dropped.out_of_reach, what);
-  }
-  return cost;
-}
-
-// A keeper that has restarted since may count from 0, and one whose host was fenced counts on.
-DrainReport::Dropped counted_in(const control::PoolStatus& status, Head head, uint32_t series) {
-  DrainReport::Dropped most;
-  const auto note = [&](const control::WorkerStatus& worker) {
-    if (worker.head != head || !worker.drains || worker.drains->series != series) return;
-    most.without_room = std::max(most.without_room, worker.drains->by_devices.without_room);
-    most.out_of_reach = std::max(most.out_of_reach, worker.drains->by_devices.out_of_reach);
-  };
-  for (const control::DeviceStatus& device : status.devices) {
-    std::ranges::for_each(device.workers, note);
-    std::ranges::for_each(device.former_workers, note);
-  }
-  return most;
-}
-
-}  // namespace
-
-// A device that was away may have an older one.
-DrainReports drain_reports(const control::PoolStatus& status) {
-  const auto progress = [](const DrainReport& report) {
-    return std::tuple(report.host_drains, report.by_devices.without_room, report.by_devices.out_of_reach);
-  };
   DrainReports reports;
-  for (const control::DeviceStatus& device : status.devices) {
-    for (const control::WorkerStatus& worker : device.workers) {
-      if (worker.drains)
-        reports[worker.head] = std::ranges::max(reports[worker.head], *worker.drains, {}, progress);
-    }
+  for (auto& read : reads) {
+    const auto loaded = co_await read;
+    for (Head head{}; loaded && raw(head) < loaded->records.size(); head = head + 1)
+      reports[head].merge(loaded->records[raw(head)]);
   }
-  return reports;
+  co_return reports;
 }
 
 DrainCost cost_of_host_drain(const DrainReport& report) {
   if (report.host_drains == 0) return {};
-  if (report.is_leaving()) return {.sentences = " Its cache is still passing its shared values on."};
-  DrainCost cost = cost_of(report.shared, "shared", "member");
-  cost.counts["passed_on"] = report.passed_on;
-  cost.counts["dropped_private"] = report.unshared;
-  cost.sentences.insert(0, fmt::format(" Its cache passed {} shared values on.", report.passed_on));
-  if (report.unshared > 0)
-    cost.sentences += fmt::format(" Dropped {} values of private namespaces.", report.unshared);
+  if (report.is_leaving()) {
+    return {.sentences = fmt::format(" Its cache has passed {} of its {} shared values on so far.",
+                                     report.passed_on, report.had)};
+  }
+  DrainCost cost{{{"passed_on", report.passed_on},
+                  {"dropped_without_room", report.shared.without_room},
+                  {"dropped_out_of_reach", report.shared.out_of_reach},
+                  {"dropped_private", report.unshared}},
+                 fmt::format(" Its cache had {} shared values, and passed {} shared values on.", report.had,
+                             report.passed_on)};
+  const auto say = [&cost](uint32_t count, std::string_view what) {
+    if (count > 0) cost.sentences += fmt::format(" Dropped {} {}.", count, what);
+  };
+  say(report.shared.without_room, "shared values for which no other member had room");
+  say(report.shared.out_of_reach, "shared values because a device or a keeper was out of reach");
+  say(report.unshared, "values of private namespaces");
   return cost;
 }
 
-DrainCost cost_of_device_drain(const control::PoolStatus& before, const DrainReports& after) {
-  // A device that was away may have an older one.
-  const auto rise = [](uint32_t from, uint32_t to) { return to >= from ? to - from : 0; };
-  DrainReport::Dropped sum;
-  for (const auto& [head, report] : after) {
-    const DrainReport::Dropped earlier = counted_in(before, head, report.series);
-    sum.without_room += rise(earlier.without_room, report.by_devices.without_room);
-    sum.out_of_reach += rise(earlier.out_of_reach, report.by_devices.out_of_reach);
+DrainCost cost_of_device_drain(const DrainReports& before, const DrainReports& after,
+                               const control::PoolStatus& status) {
+  const auto may_not_count = [](const control::DeviceStatus& device) {
+    return std::ranges::any_of(device.workers, [](const control::WorkerStatus& worker) {
+      return worker.name == kCacheKeeperName && worker.version != TENURE_VERSION;
+    });
+  };
+  if (before.empty() || after.empty() || std::ranges::any_of(status.devices, may_not_count)) {
+    return {
+        .sentences =
+            " What the caches evicted is not known: a device or a keeper is away, or has another version."};
   }
-  return after.empty() ? DrainCost() : cost_of(sum, "cached", "device");
+  uint64_t evicted = 0;
+  for (const auto& [head, report] : after) evicted += beyond(report.evicted, before.at(head).evicted);
+  return {{{"dropped_without_room", evicted}},
+          evicted == 0 ? "" : fmt::format(" Dropped {} cached values meanwhile, for lack of room.", evicted)};
 }
 
 }  // namespace tenure::cli

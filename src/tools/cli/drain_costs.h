@@ -5,11 +5,13 @@
 #include <nlohmann/json.hpp>
 
 #include "control/pool/operator.h"
+#include "core/protocol/drain_report.h"
 
 namespace tenure::cli {
 
 using DrainReports = std::map<Head, DrainReport>;
-DrainReports drain_reports(const control::PoolStatus& status);
+// By those of the devices that answered for `status`.
+Task<DrainReports> read_drain_reports(control::Operator& pool, const control::PoolStatus& status);
 
 struct DrainCost {
   nlohmann::json counts;  // null if no cache has told of any
@@ -17,6 +19,7 @@ struct DrainCost {
 };
 
 DrainCost cost_of_host_drain(const DrainReport& report);
-DrainCost cost_of_device_drain(const control::PoolStatus& before, const DrainReports& after);
+DrainCost cost_of_device_drain(const DrainReports& before, const DrainReports& after,
+                               const control::PoolStatus& status);
 
 }  // namespace tenure::cli

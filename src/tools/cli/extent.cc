@@ -25,7 +25,7 @@ uint64_t parse_blocks(const std::string& size) {
 }
 
 BlockRange parse_range(const std::string& text) {
-  const std::optional<Interval> range = parse_interval(text, kMaxPoolBlocks);
+  const std::optional<Interval> range = parse_interval(text, kEndOfPoolBlocks);
   if (!range) {
     throw std::invalid_argument(fmt::format("\"{}\" is not a range of blocks; write it like 512-1023", text));
   }

@@ -245,11 +245,6 @@ class Inquiry {
       throw std::runtime_error(fmt::format("device {}: {}", index, explain(Status::kBadKey)));
     }
     if (!device.answered()) return;
-    if (device.report.roots.empty()) {
-      throw std::runtime_error(
-          fmt::format("device {} runs version {}, which does not say what keys it admits; upgrade it first",
-                      index, printable(device.report.version)));
-    }
     for (const uint64_t root : device.report.roots) {
       if (root == old_root_ || root == new_root_) continue;
       refuse_old_folder(config_.dir,

@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "core/base/text.h"
-#include "device/log/text.h"
 #include "tools/cli/log_place.h"
 #include "tools/cli/log_search.h"
 #include "tools/cli/options.h"
@@ -51,12 +50,8 @@ int print(const Common& common, const LogOptions& options, log::Ring ring, bool 
   if (only) return code;
   const control::Policy policy = policy_if_known(config);
   for (DeviceIndex device{}; raw(device) < config.devices.size(); device = device + 1) {
-    const std::optional<DeviceTime> until = policy.removed_at(raw(device));
-    if (std::ranges::count(devices, device) > 0 || query.since == DeviceTime() || until <= query.since)
-      continue;
-    note(device,
-         fmt::format("it was in the pool until {}, so records are missing", log::format_time(*until)));
-    code = 1;
+    if (std::ranges::count(devices, device) > 0 || query.since == DeviceTime()) continue;
+    if (!reaches_removal(policy, device, query.since, std::nullopt)) code = 1;
   }
   const std::vector<DeviceIndex> unlisted = policy.unlisted(config.devices.size());
   for (const DeviceIndex device : unlisted) note(device, kUnlisted);

@@ -33,9 +33,28 @@ bool began_late(const cluster::Config& config, const log::Search::Hit& start) {
   return founded != DeviceTime() && start.gap_at - start.source->wall_lead > founded + slack;
 }
 
-// Its log may then be a copy that was taken while the old server still served. Nothing records when that was.
+// By an earlier release. Its log may then be a copy that was taken while the old server still served, and
+// nothing records when that was.
 bool was_moved(const cluster::Config& config, DeviceIndex device) {
   return policy_if_known(config).servers.at(raw(device)).counter() > 1;  // a first server names itself with 1
+}
+
+// What may be missing at a gap. Empty if nothing is.
+std::string loss_at(const cluster::Config& config, const log::Search::Hit& hit, bool has_since) {
+  if (hit.gap == log::Break::kDiskLost) return "its disk lost some records";
+  if (hit.gap == log::Break::kOverrun) return "some records were trimmed before they were read";
+  if (hit.gap == log::Break::kDamage) return "a damaged part of its log was skipped";
+  if (hit.gap != log::Break::kNewMemory || !has_since) return "";
+  if (hit.begins_log && began_late(config, hit)) {
+    return fmt::format(
+        "its log begins at {}, later than the pool; unless the device was new then, earlier "
+        "records are missing",
+        log::format_time(hit.gap_at));
+  }
+  if (hit.begins_log || !was_moved(config, hit.source->index)) return "";
+  return fmt::format(
+      "it has new memory from {}; if that was its move, the old server's last records may be missing",
+      log::format_time(hit.gap_at));
 }
 
 bool has_log_here(const cluster::DeviceConfig& device) {
@@ -106,6 +125,25 @@ DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
       fmt::format("there is no block {}; this pool's are 0 to {}", block, config.blocks() - 1));
 }
 
+bool reaches_removal(const control::Policy& policy, DeviceIndex device, DeviceTime since,
+                     std::optional<DeviceTime> log_end) {
+  const std::optional<DeviceTime> until = policy.removed_at(raw(device));
+  if (until && (until <= since || until <= log_end)) return true;
+  const std::string ends =
+      log_end ? "its log here ends at " + log::format_time(*log_end) : "its log is not here";
+  note(
+      device,
+      until
+          ? fmt::format("it was in the pool until {}, and {}, so records may be missing. Copy its log folder "
+                        "from its machine, give a later --since, or ask each other device with --device",
+                        log::format_time(*until), ends)
+          : fmt::format("nothing shows when it was removed, so records may be missing. `tenure device remove "
+                        "{} --force` records that it has left by now. For an earlier time, ask each other "
+                        "device with --device, and this one without --since",
+                        raw(device)));
+  return false;
+}
+
 Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices,
                      const log::Query& query, const std::function<bool(const log::Search::Hit&)>& visit) {
   Searched searched;
@@ -122,7 +160,10 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
     try {
       const log::Place place = find_log(config, device);
       searched.whole &= is_the_pools(device, place);
-      const log::Search::Coverage coverage = search.add(device, place, config.devices[raw(device)].removed);
+      const bool is_removed = config.devices[raw(device)].removed;
+      const log::Search::Coverage coverage = search.add(device, place, is_removed);
+      if (has_since && is_removed)
+        searched.whole &= reaches_removal(policy_if_known(config), device, query.since, coverage.ends_at);
       if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
       searched.whole &= coverage.caught_up;
       if (coverage.kept_from) {
@@ -139,30 +180,9 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
     }
   }
   while (const auto hit = search.next()) {
-    if (hit->gap == log::Break::kDiskLost) note(hit->source->index, "its disk lost some records");
-    if (hit->gap == log::Break::kOverrun) {
-      note(hit->source->index, "some records were trimmed before they were read");
-    }
-    if (hit->gap == log::Break::kDiskLost || hit->gap == log::Break::kOverrun) searched.whole &= !has_since;
-    if (has_since && hit->gap == log::Break::kNewMemory && hit->begins_log && began_late(config, *hit)) {
-      note(hit->source->index,
-           fmt::format("its log begins at {}, later than the pool; unless the device was new then, earlier "
-                       "records are missing",
-                       log::format_time(hit->gap_at)));
-      searched.whole = false;
-    }
-    if (has_since && hit->gap == log::Break::kNewMemory && !hit->begins_log &&
-        was_moved(config, hit->source->index)) {
-      note(
-          hit->source->index,
-          fmt::format(
-              "it has new memory from {}; if that was its move, the old server's last records may be missing",
-              log::format_time(hit->gap_at)));
-      searched.whole = false;
-    }
-    if (hit->gap == log::Break::kDamage) {
-      note(hit->source->index, "a damaged part of its log was skipped");
-      searched.whole = false;
+    if (const std::string loss = loss_at(config, *hit, has_since); !loss.empty()) {
+      note(hit->source->index, loss);
+      searched.whole &= !has_since && hit->gap != log::Break::kDamage;
     }
     if (!visit(*hit)) break;
   }

@@ -1,6 +1,7 @@
 // What `tenure log`, `events`, `who` and `audit` share.
 #pragma once
 
+#include "control/pool/policy.h"
 #include "core/config/config.h"
 #include "device/log/search.h"
 #include "tools/cli/command.h"
@@ -13,6 +14,11 @@ void add_device(CLI::App& app, std::optional<unsigned>& device);
 // That one, or all. It tells stderr of any that it leaves out: those that were removed, and have no log here.
 std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional<unsigned> device);
 DeviceIndex device_with(const cluster::Config& config, PoolBlock block);
+
+// Whether a removed device's log, which ends then, has all of its records from `since` on. A copy looks like
+// the log of a device that died, so it must reach the removal. If not, this tells stderr why, and what to do.
+bool reaches_removal(const control::Policy& policy, DeviceIndex device, DeviceTime since,
+                     std::optional<DeviceTime> log_end);
 
 struct Searched {
   // False if a log could not be read, is damaged, lags behind its device, or lacks records since the query's

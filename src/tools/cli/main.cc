@@ -18,6 +18,15 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadUsage = 2;
 
+constexpr std::string_view kInPlaceOfMove =
+    "there is no `device move` any more, since a server with other memory is a new device. Leave the old "
+    "one's "
+    "address in cluster.toml, and run `tenure device add --size SIZE --address ADDRESS`. Start the new "
+    "server, and "
+    "run `tenure device drain N` and `tenure device remove N`; if the old server is gone, give `add` and "
+    "`remove` "
+    "--force. A server that keeps its memory needs only its new address in every cluster.toml";
+
 struct Registration {
   std::string summary;
   std::function<void(CLI::App&)> declare;
@@ -68,6 +77,7 @@ std::string explain(const CLI::App& root, const CLI::ParseError& error) {
   std::string why = error.what();
   if (const auto words = app->remaining(); !commands.empty() && !words.empty()) {
     why = fmt::format("unknown command \"{}\"; {}", words[0], cluster::suggest(words[0], commands));
+    if (path == "tenure device" && words[0] == "move") why = kInPlaceOfMove;
   }
   return fmt::format("{}\nSee `{} --help`.", why, path);
 }

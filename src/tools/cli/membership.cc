@@ -49,6 +49,7 @@ class HostOnPool {
   // For one who waits without holding the folder, whose keys and devices may change meanwhile.
   void follow_folder() { view_ = client_.view(); }
   const control::PoolStatus& status() const { return status_; }
+  DrainReport drain_report() { return loop_.run(read_drain_reports(view_->pool, status_))[head_]; }
   bool all_reached() const { return status_.unreached.empty(); }
   control::HeadPolicy policy() { return status_.policy.heads[head_]; }
 
@@ -168,12 +169,12 @@ std::string_view tell_managers(const Config& config) {
                                                      : " Copy cluster.toml to the managers' machines too.";
 }
 
-// Devices admit the members that their own file lists.
+// A device's file seeds the membership.
 std::string tell_of_sharing(const Config& config, const HostConfig& host) {
   if (!host.share_cache) return "";
   const bool is_rack = !cluster::machine_folder(config, "").empty();
   return fmt::format(" Like all other hosts, it is a member of the pool-wide cache{}.",
-                     is_rack ? ", once the devices' machines have that file" : "");
+                     is_rack ? ", once one of the devices' machines has that file" : "");
 }
 
 nlohmann::json describe(const Config& config, const HostConfig& host) {
@@ -211,7 +212,10 @@ int add_host(const Common& common, const MembershipFlags& flags) {
   HostOnPool member(config, head);
   // `up` may not have seen the head's last host leave, and would then keep its agent, with the old key.
   const cluster::Pids before = cluster::read_pids(config.dir);
-  const HostConfig host = editor.add_host(flags.name, head, [&] {
+  const bool none_unshared = std::ranges::none_of(config.hosts, [&](const HostConfig& other) {
+    return member.status().policy.membership(other.head).ends(other.holder);
+  });
+  const auto generation = [&] {
     const std::optional<uint32_t> waiting = config.key_generation(head);
     const bool vouched = can_vouch(config, member.status(), flags.force);
     refuse_if_taken(config, head, member, waiting);
@@ -223,7 +227,8 @@ int add_host(const Common& common, const MembershipFlags& flags) {
     member.revoke_below(next);
     member.start_afresh();
     return next;
-  });
+  };
+  const HostConfig host = editor.add_host(flags.name, head, generation, none_unshared);
   if (const auto agent = before.agent(head)) kill(*agent, SIGKILL);
   report(common, describe(config, host),
          fmt::format("Added {} as head {}. {}{}{}", host.name, raw(host.head),
@@ -275,9 +280,8 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   const Config config = cluster::load_config(common.dir);
   const HostConfig& host = config.host(flags.host);
   HostOnPool member(config, host.head);
-  const auto told = [&] { return drain_reports(member.status())[host.head]; };
   // What its cache has told so far is of an earlier drain, unless this command goes on with that one.
-  const uint32_t earlier = member.policy().drained() ? 0 : told().host_drains;
+  const uint32_t earlier = member.policy().drained() ? 0 : member.drain_report().host_drains;
   member.set_drained(true);
   DrainProgress progress(common);
   const Instant began = Instant::clock::now();
@@ -296,12 +300,14 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   });
   // The last block can be empty before the keeper has counted, for which it asks its heirs.
   const Duration left = flags.wait.value_or(60s) - (Instant::clock::now() - began);
+  DrainReport told;
   poll_until(std::max(kCountsComeWithin, left), 100ms, [&] {
-    if (member.held() > 0 || !told().is_leaving()) return true;
+    told.merge(member.drain_report());
+    if (member.held() > 0 || !told.is_leaving()) return true;
     look();
     return false;
   });
-  const DrainCost cost = told().host_drains == earlier ? DrainCost() : cost_of_host_drain(told());
+  const DrainCost cost = told.host_drains == earlier ? DrainCost() : cost_of_host_drain(told);
   const bool drained = member.held() == 0 && member.all_reached() && member.complete();
   report(common,
          {{"head", raw(host.head)},
@@ -366,32 +372,6 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   return member.conclude();
 }
 
-// The devices would shut those programs out, and their claims would be lost.
-void refuse_to_outgrow_a_program(Console& console, const control::PoolStatus& status) {
-  const auto reports = console.loop.run(control::read_reports(console.view.services));
-  std::set<std::string> names;
-  for (size_t device = 0; device < reports.size(); ++device) {
-    // A worker that is paused may have no connection, but it keeps its slot.
-    for (const control::WorkerStatus& worker : status.devices[device].workers) {
-      if (worker.record.tenancy.is_live() && worker.version.starts_with("0.4."))
-        names.insert(fmt::format("workers of head {}", raw(worker.head)));
-    }
-    const auto& narrow = reports[device].narrow;
-    if (!narrow && !reports[device].version.empty()) names.insert(fmt::format("device {}", device));
-    if (!narrow) continue;
-    for (const auto& [role, head] : *narrow) {
-      if (role != Role::kManager) {
-        names.insert(fmt::format("{} of head {}", role == Role::kAgent ? "the agent" : "workers", raw(head)));
-      } else if (head != kOperator) {
-        names.insert(fmt::format("manager {}", raw(head)));
-      }
-    }
-  }
-  if (names.empty()) return;
-  throw std::runtime_error(fmt::format("programs of 0.4.0 cannot use more than {} devices; first upgrade {}",
-                                       kFirstDevices, fmt::join(names, ", ")));
-}
-
 int add_device(const Common& common, const MembershipFlags& flags) {
   const BlockCount blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
   cluster::Editor editor(common.dir);
@@ -405,7 +385,6 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   if (!status.policy.pool.fits(index)) {
     refuse_old_folder(config.dir, "the pool has more devices than cluster.toml lists");
   }
-  if (index == kFirstDevices) refuse_to_outgrow_a_program(console, status);
   editor.commit(text);
   const cluster::DeviceConfig& device = config.devices[index];
   const std::string machine = cluster::machine_of(device);

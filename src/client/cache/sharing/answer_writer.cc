@@ -9,6 +9,8 @@ using worker::DeviceSet;
 using worker::members;
 
 constexpr int kAttempts = 3;
+// Values of up to this size go in short letters, since each would take its asker a request of its own.
+constexpr uint64_t kLargestSmall = 16 << 10;
 
 class AnswerWriter {
  public:
@@ -29,7 +31,7 @@ class AnswerWriter {
       if (part.finding == Finding::kThere) part.offset = holding.to_ullong();
       // Each passes the answer on only while the value's era there lasts.
       const DeviceSet ways = part.finding >= Finding::kThere ? holding : DeviceSet().set(via_);
-      for (const size_t device : members(ways)) letter_through(device).parts.push_back(part);
+      for (const size_t device : members(ways)) add(device, part);
     }
     return std::move(draft_);
   }
@@ -39,6 +41,7 @@ class AnswerWriter {
 
   // Nothing if the value was replaced or evicted meanwhile.
   std::optional<Finding> answer(const AskedKey& key, AnswerPart& part, DeviceSet& holding) {
+    if (ask_.errand == Errand::kClear) return clear(NamespaceId{key.hash[0]}, key.hash[1], part);
     const std::optional<Location> value = index_.find({key.hash}, Duration::max());
     if (!value) return Finding::kAbsent;
     const IndexEntry& entry = index_.entry(value->entry.id());
@@ -48,6 +51,10 @@ class AnswerWriter {
     if (is_private || !digest) return Finding::kAbsent;
     if (ask_.errand == Errand::kErase) return index_.erase({key.hash}) ? Finding::kThere : Finding::kAbsent;
 
+    if (const std::optional<Head> heir = value->heir()) {
+      part.offset = raw(*heir) + 1;
+      return Finding::kOutOfReach;
+    }
     Places places;
     holding.reset();
     for (const PermitRun& run : value->runs) {
@@ -76,20 +83,37 @@ class AnswerWriter {
     return Finding::kEnclosed;
   }
 
+  Finding clear(NamespaceId space, uint64_t slice, AnswerPart& part) const {
+    const std::optional<uint64_t> arrivals = index_.arrivals();
+    const auto first =
+        static_cast<uint32_t>(std::min<uint64_t>(slice, kMaxEntries / kClearedAtOnce) * kClearedAtOnce);
+    if (is_shared(space)) index_.clear(space, first, kClearedAtOnce);
+    if (!arrivals) return Finding::kOutOfReach;
+    part.digest = *arrivals;
+    return first < index_.entries_used() ? Finding::kThere : Finding::kAbsent;
+  }
+
   void enclose(const Places& places, AnswerPart& part) {
     for (const auto& [device, range] : places) {
       part.offset += std::exchange(part.length, range.length);
-      DraftLetter& letter = letter_through(device);
-      letter.parts.push_back(part);
-      letter.ranges.push_back(range);
+      add(device, part).ranges.push_back(range);
     }
   }
 
-  DraftLetter& letter_through(size_t device) {
-    const auto open = std::ranges::find_if(draft_.letters, [device](const DraftLetter& letter) {
-      return letter.device == device && letter.ranges.size() < kMostEnclosures;
+  DraftLetter& add(size_t device, const AnswerPart& part) {
+    const bool is_small = part.length == 0 || part.size <= kLargestSmall;
+    const uint64_t bytes = sizeof part + part.length;
+    const auto open = std::ranges::find_if(draft_.letters, [&](const DraftLetter& letter) {
+      return letter.device == device && letter.is_for_small == is_small &&
+             (is_small ? letter.bytes + bytes <= kShortLetterBytes : letter.ranges.size() < kMostEnclosures);
     });
-    return open != draft_.letters.end() ? *open : draft_.letters.emplace_back(DraftLetter{device});
+    DraftLetter& letter =
+        open != draft_.letters.end()
+            ? *open
+            : draft_.letters.emplace_back(DraftLetter{.device = device, .is_for_small = is_small});
+    letter.parts.push_back(part);
+    letter.bytes += bytes;
+    return letter;
   }
 
   const Index& index_;
@@ -111,7 +135,7 @@ DraftAnswer write_answer(const Index& index, Loans& loans, const PlaceOf& place_
   if (ask.errand == Errand::kCheckHints) {
     for (const AskedKey& key : read_all<AskedKey>(keys)) loans.note_change(key.hash);
   }
-  if (ask.errand < Errand::kFind || ask.errand > Errand::kErase) return {};
+  if (ask.errand < Errand::kFind || (ask.errand > Errand::kErase && ask.errand != Errand::kClear)) return {};
   return AnswerWriter(index, loans, place_of, via, ask).write(read_all<AskedKey>(keys));
 }
 

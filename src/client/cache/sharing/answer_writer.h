@@ -12,6 +12,8 @@ struct DraftLetter {
   size_t device = 0;
   std::vector<AnswerPart> parts;
   std::vector<Range> ranges;
+  uint64_t bytes = 0;  // of both
+  bool is_for_small = false;
 };
 
 struct DraftAnswer {

@@ -19,7 +19,8 @@ void tell(Lines& lines, Errand errand, Head holder, size_t device, std::span<Sou
   }
 }
 
-Asks::Asks(Lines& lines, Errand errand) : lines_(lines), errand_(errand), answers_(lines.pool_bytes()) {
+Asks::Asks(Lines& lines, Errand errand)
+    : lines_(lines), errand_(errand), answers_(lines.pool_bytes(), std::bind_front(&Lines::run_of, &lines)) {
   lines_.set_reader(this);
 }
 
@@ -29,9 +30,12 @@ Asks::~Asks() {
 }
 
 void Asks::send(Head holder, size_t device, std::span<Sought* const> keys) {
-  const uint64_t ticket = lines_.loop().random();
-  answers_.expect(ticket, holder, errand_, keys);
-  post(ticket, device, write_ask(ticket, holder, {errand_, prompt_.to_ullong()}, keys), true);
+  for (size_t at = 0; at < keys.size(); at += kMostAsked) {
+    const auto some = keys.subspan(at, std::min(kMostAsked, keys.size() - at));
+    const uint64_t ticket = lines_.loop().random();
+    answers_.expect(ticket, holder, errand_, some);
+    post(ticket, device, write_ask(ticket, holder, {errand_, prompt_.to_ullong()}, some), true);
+  }
 }
 
 // A keeper may have left just that device, which is being removed.
@@ -53,18 +57,21 @@ void Asks::on_delivery(size_t device, const Delivery& delivery, ByteView bytes) 
 }
 
 void Asks::on_break(size_t device) {
-  answers_.cut_short(device);
   for (const auto& [ticket, via] : unanswered_) {
     if (via == device) answers_.give_up(ticket);
   }
 }
 
 void Asks::finish(Switchboard& board) {
-  while (!answers_.are_complete() && lines_.wait_for_letters(answers_.await_bytes())) continue;
-  const bool devices_are_prompt = !answers_.await_bytes() && (prompt_ & ~lines_.prompt()).none();
-  for (const Head silent : answers_.finish()) {
+  while (!answers_.are_complete() && lines_.wait_for_letters()) continue;
+  const bool devices_are_prompt = (prompt_ & ~lines_.prompt()).none();
+  const auto move = [this](std::span<Answers::Load> loads) {
+    ValueMover<std::byte>::move(lines_.worker(), loads, lines_.waits().timeout, lines_.interrupted());
+  };
+  for (const Head silent : answers_.finish(move)) {
     if (devices_are_prompt && !lines_.is_interrupted()) board.shun(silent, lines_);
   }
+  lines_.return_passes();
 }
 
 }  // namespace tenure::cache

@@ -16,7 +16,6 @@ class Asks : private Lines::Reader {
   ~Asks() override;
 
   DeviceSet prompt() const { return prompt_; }  // as holders are told
-  // REQUIRES: at most kMostAsked keys.
   void send(Head holder, size_t device, std::span<Sought* const> keys);
   // Gives every key that was sent a finding, and shuns the holders that stayed silent.
   void finish(Switchboard& board);

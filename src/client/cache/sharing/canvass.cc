@@ -20,11 +20,9 @@ std::vector<Sought> ask_each(Lines& lines, Switchboard& board, Errand errand, co
     const DeviceSet ways = roll.ways_to(holders[place], asks.prompt());
     const size_t device = *std::next(members(ways).begin(), static_cast<ptrdiff_t>(place % ways.count()));
     std::vector<Sought*> keys;
-    for (size_t at = 0; at < hashes.size(); ++at) {
+    for (size_t at = 0; at < hashes.size(); ++at)
       keys.emplace_back(&sought[place * hashes.size() + at])->asked.hash = hashes[at];
-      if (keys.size() == kMostAsked || at + 1 == hashes.size())
-        asks.send(holders[place], device, std::exchange(keys, {}));
-    }
+    asks.send(holders[place], device, keys);
   }
   asks.finish(board);
   return sought;
@@ -35,7 +33,7 @@ std::vector<Sought> ask_each(Lines& lines, Switchboard& board, Errand errand, co
 // Any one device may have lost its memory, or may be the only one that a keeper has reached.
 Roll load_roll(Lines& lines) {
   Roll roll;
-  DeviceSet heard;
+  DeviceSet& heard = roll.heard;
   const absl::Cleanup forget = [&] { lines.forget(&heard); };
   for (const size_t device : members(lines.prompt())) {
     const Range range{lines.layout(device).keepers.start, sizeof(KeeperRoll)};
@@ -56,10 +54,6 @@ DeviceSet Roll::ways_to(Head keeper, DeviceSet prompt) const {
   return found != enrolments.end() && (found->second & prompt).any() ? found->second & prompt : prompt;
 }
 
-bool Roll::lacks_any_on(size_t device) const {
-  return std::ranges::any_of(enrolments, [device](const auto& keeper) { return !keeper.second[device]; });
-}
-
 std::vector<Canvassed> canvass(Lines& lines, Switchboard& board, Errand errand,
                                std::span<const KeyHash> hashes) {
   if (hashes.empty()) return {};
@@ -71,14 +65,37 @@ std::vector<Canvassed> canvass(Lines& lines, Switchboard& board, Errand errand,
     const std::vector<Sought> answers = ask_each(lines, board, errand, roll, holders, hashes);
     for (size_t at = 0; at < answers.size(); ++at) {
       Canvassed& key = keys[at % hashes.size()];
-      if (answers[at].finding == Finding::kThere) {
+      key.digests += answers[at].digest;
+      if (answers[at].finding == Finding::kThere || answers[at].heir) {
         key.holders.push_back(holders[at / hashes.size()]);
       } else if (answers[at].finding != Finding::kAbsent) {
         key.all_answered = false;
       }
     }
   }
+  if (errand != Errand::kFind && !std::ranges::all_of(keys, &Canvassed::all_answered)) {
+    // The devices pass that on to former members, who cannot be asked.
+    for (const size_t device : members(lines.prompt())) {
+      lines.send(device, Op::kCas,
+                 bytes_of(Cas{.address = lines.layout(device).keepers.at(1), .desired = 1}));
+    }
+  }
   return keys;
+}
+
+// The last round erases nothing. It shows that no value has gone to a keeper that was done, from one that was
+// not.
+bool clear_others(Lines& lines, Switchboard& board, NamespaceId space) {
+  std::optional<uint64_t> arrivals;
+  bool is_sure = true;
+  for (KeyHash slice{raw(space), 0}; slice[1] <= kMaxEntries / kClearedAtOnce && !lines.is_interrupted();
+       ++slice[1]) {
+    const Canvassed round = canvass(lines, board, Errand::kClear, {&slice, 1})[0];
+    is_sure &=
+        round.all_answered && std::exchange(arrivals, round.digests).value_or(round.digests) == round.digests;
+    if (round.holders.empty()) return is_sure;
+  }
+  return false;
 }
 
 }  // namespace tenure::cache

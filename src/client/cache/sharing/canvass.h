@@ -9,13 +9,12 @@ namespace tenure::cache {
 
 struct Roll {
   std::vector<Head> others;  // in order
+  DeviceSet heard;
   bool is_whole = false;
   Enrolments enrolments;
 
   // Those of `prompt` through which that keeper can be asked. All of them if none is known.
   DeviceSet ways_to(Head keeper, DeviceSet prompt) const;
-  // Whether some keeper is not on that device's roll, and so may have no hints there.
-  bool lacks_any_on(size_t device) const;
 };
 
 Roll load_roll(Lines& lines);
@@ -23,10 +22,15 @@ Roll load_roll(Lines& lines);
 struct Canvassed {
   Holders holders;
   bool all_answered = false;
+  uint64_t digests = 0;  // the sum of the answers'
 };
 
-// For each key. REQUIRES: the errand is kFind or kErase.
+// For each key. REQUIRES: the errand is kFind, kErase or kClear.
 std::vector<Canvassed> canvass(Lines& lines, Switchboard& board, Errand errand,
                                std::span<const KeyHash> hashes);
+
+// Has each of them erase the namespace. True if all did, and no value passed between hosts meanwhile.
+// model/clear.pml checks that none is left then.
+bool clear_others(Lines& lines, Switchboard& board, NamespaceId space);
 
 }  // namespace tenure::cache

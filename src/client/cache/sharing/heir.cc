@@ -1,335 +1,417 @@
 #include "client/cache/sharing/heir.h"
 
-#include <pthread.h>
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 
-#include <numeric>
 #include <ranges>
 
-#include "client/cache/sharing/bequest.h"
-#include "client/cache/sharing/epochs.h"
-#include "client/cache/sharing/inquiry.h"
-#include "client/cache/value_mover.h"
 #include "client/library/grant_reader.h"
-#include "control/pool/policy.h"
 
 namespace tenure::cache {
 namespace {
 
-constexpr Duration kPatience = 2s;
-constexpr Duration kTimeout = 5s;
-constexpr Duration kPauseForHints = 50ms;
-// A holder writes every second, unless no device can bring its letters.
-constexpr Duration kEstatesLast = 1h;
+using library::GrantReader;
 
-bool is_sound(std::span<const Heirloom> values) {
-  uint64_t bytes = 0;
-  for (const Heirloom& value : values) {
-    if (!is_shared(value.space) || value.idle < 0s || bytes >= kOfferBytes) return false;
-    bytes += std::min(value.size, kOfferBytes);
+constexpr Duration kPromiseLasts = 3s;  // after the giver's last letter
+constexpr Duration kReceiptStays = kDefaultOfferLifetime;
+constexpr Duration kSlowestLetter = 5s;  // or the giver has another clock
+constexpr Duration kReadingLasts = 2 * kRound;
+constexpr Duration kSurveyPatience = 100ms;  // for which the keeper serves nobody
+constexpr Duration kAcceptTimeout = 1s;
+constexpr Duration kAskAgainAfter = 1s;
+constexpr int kLooksForAnOffer = 3;
+
+Instant within_range(Instant time) { return std::clamp(time, Instant(), Instant() + kLongestIdle); }
+
+// On a thread of its own. An accept that times out does not say whether it could look.
+std::vector<Claim> accept_offers(Worker& worker, const std::string& tag, uint32_t offers,
+                                 const std::stop_token& stop) {
+  std::vector<Claim> claims;
+  const Instant end = Instant::clock::now() + kDefaultOfferLifetime;
+  for (int looks = 0; claims.size() < offers && looks < kLooksForAnOffer && !stop.stop_requested();) {
+    try {
+      // Until it is kept, the next keeper can have it.
+      claims.push_back(worker.accept({.tag = tag, .provisional = true}, kAcceptTimeout));
+    } catch (const Error&) {
+      if (Instant::clock::now() > end || GrantReader::await_survey(worker, kSurveyPatience).all_up) ++looks;
+    }
   }
-  return values.size() <= kMostAsked;
+  return claims;
 }
 
-void send_receipt(Lines& lines, size_t device, const Delivery& offer, Receipt front, ByteView contents) {
-  const DeviceSet prompt = lines.prompt();
-  if (prompt.none()) return;
-  Bytes receipt = copy_of(bytes_of(front));
-  append(receipt, contents);
-  lines.send(prompt[device] ? device : *members(prompt).begin(), Op::kLetter,
-             write_letter({.ticket = offer.ticket, .to = offer.from}, receipt));
-}
-
-// By what another device knows of their duties.
-bool any_would_grant(Lines& lines, DeviceSet devices) {
-  if (devices.none() || lines.prompt().none()) return devices.any();
-  const size_t witness = *members(lines.prompt()).begin();
-  const Layout& layout = lines.layout(witness);
-  for (const size_t device : members(DeviceSet(devices))) {
-    const uint64_t offset = offsetof(control::ManagersBoard, devices) + device * sizeof(DevicePolicy);
-    const Range range{device < kFirstDevices ? control::ManagersBoard::at(layout, offset)
-                                             : layout.later_devices.at(device - kFirstDevices),
-                      sizeof(DevicePolicy)};
-    lines.send(witness, Op::kLoad, bytes_of(range), &devices, [&devices, device](const ReplyView& reply) {
-      for (const DevicePolicy& policy : read_all<DevicePolicy>(reply.payload))
-        devices[device] = policy.duty.value() == raw(control::Duty::kServing);
+void forward_offers(Worker& worker, const std::string& tag, uint32_t offers, std::optional<Head> head,
+                    const std::stop_token& stop) {
+  for (Claim& claim : accept_offers(worker, tag, offers, stop)) {
+    poll_until(kAcceptTimeout, kSurveyPatience, [&] {
+      try {
+        head ? claim.give(raw(*head), tag) : void(claim.release());
+      } catch (const Refused&) {
+        return false;
+      } catch (const Error& error) {
+        spdlog::warn("cannot pass on the blocks of {}: {}", tag, error.what());
+      }
+      return true;
     });
   }
-  lines.wait();
-  lines.forget(&devices);
-  return devices.any();
 }
 
 }  // namespace
 
-// The work on one offer.
-class Heir::Intake {
- public:
-  Intake(Heir& heir, Lines& lines, const Offer& offer)
-      : heir_(heir), lines_(lines), offer_(offer), causes_(offer.values.size(), Decline::kFailed) {}
+Heir::Heir(const Parcel::Parts& parts, Lender& lender) : parts_(parts), lender_(lender) {
+  parts_.index.header().inherits = 0;
+}
 
-  // Returns the values that the host still lacks.
-  std::vector<Decline> run() {
-    std::vector<size_t> lacking;
-    for (size_t place = 0; place < offer_.values.size(); ++place) {
-      // First, or the rest of the batch might evict the copy as a cold one.
-      const std::optional<Location> copy = find(place);
-      copy ? index_.raise_use(copy->entry, last_use(place)) : lacking.push_back(place);
-    }
-    try {
-      if (!lacking.empty()) fetch(lacking);
-    } catch (const std::exception& error) {
-      // With no receipt, the holder would wait for this host for ever.
-      spdlog::warn("cannot store head {}'s values: {}", raw(offer_.holder()), error.what());
-    }
-    publish();
-    std::vector<Decline> declined;
-    for (size_t place = 0; place < offer_.values.size(); ++place) {
-      if (const std::optional<Location> copy = find(place)) {
-        estate_.taken.push_back(offer_.values[place].hash);
-        for (const PermitRun& run : copy->runs) estate_.samples[run.permit.era] = run;
-      } else {
-        declined.push_back({static_cast<uint16_t>(place), causes_[place]});
-      }
-    }
-    return declined;
+// A quota is met by whole blocks, so the oldest value says little: it may lie beside a hot one.
+Instant Heir::coldest_block_use() {
+  if (const Instant now = Instant::clock::now(); now > measured_at_ + kPromiseLasts) {
+    const std::vector<Lot> lots = divide(parts_.index);
+    coldest_block_use_ =
+        lots.empty() ? parts_.store.oldest_use() : std::ranges::min_element(lots, {}, &Lot::coldest)->coldest;
+    measured_at_ = now;
   }
+  return coldest_block_use_;
+}
 
- private:
-  Instant last_use(size_t place) const {
-    return std::max(estate_.began + offer_.terms.elapsed(), Instant()) - offer_.values[place].idle;
+Terms Heir::terms(bool is_leaving) {
+  GrantReader::Devices devices = GrantReader::survey(parts_.worker, Instant::clock::now() - kReadingLasts);
+  if (!devices.host_is_drained) devices = GrantReader::await_survey(parts_.worker, kSurveyPatience);
+  const auto intakes = intakes_ | std::views::values;
+  BlockCount promised = 0;
+  for (const Intake& intake : intakes) promised += intake.blocks;
+  Store& store = parts_.store;
+  Bid bid{.load = static_cast<uint32_t>(store.block_count() + promised),
+          .inheritances = static_cast<uint32_t>(parts_.index.header().inheritances),
+          .is_leaving = is_leaving || devices.host_is_drained.value_or(false),
+          .is_busy = std::ranges::count(intakes, nullptr, &Intake::is_published) > 0};
+  if (bid.is_leaving != 0) return {bid};
+  const uint64_t quota_left =
+      std::min<uint64_t>(devices.quota_left.value_or(kMaxCacheBlocks), kMaxCacheBlocks);
+  bid.room = beyond(quota_left, promised);
+  bid.spare = bid.room * kBlockBytes + store.free_bytes();
+  const Instant now = Instant::clock::now();
+  if (now < unplaced_until_) bid.spare = std::min(bid.spare, least_unplaced_ - 1);
+  bid.idle = now - store.oldest_use();
+  if (devices.quota_left && bid.room < store.block_count()) bid.block_idle = now - coldest_block_use();
+  Terms terms{bid};
+  for (const auto& [space, bytes] : store.capacities()) {
+    if (!is_shared(space) || terms.capacities.size() == kMostSpaces) continue;
+    uint64_t taken = store.bytes_in(space);
+    for (const Intake& intake : intakes) taken += intake.spaces.contains(space) ? intake.spaces.at(space) : 0;
+    terms.capacities.push_back({space, bytes, beyond(bytes, taken), now - store.oldest_use(space)});
   }
+  return terms;
+}
 
-  std::optional<Location> find(size_t place) const {
-    std::optional<Location> copy = index_.find({offer_.values[place].hash}, Duration::max());
-    return copy && is_within_reach(lines_, *copy) ? std::move(copy) : std::nullopt;
-  }
-
-  void fetch(std::span<const size_t> places) {
-    std::vector<KeyHash> hashes;
-    std::vector<std::unique_ptr<std::byte[]>> buffers;  // NOLINT(*-avoid-c-arrays)
-    std::deque<std::span<std::byte>> rooms;
-    std::vector<Sought> sought;
-    for (const size_t place : places) {
-      const uint64_t size = std::min(offer_.values[place].size, lines_.pool_bytes());
-      // Left untouched, so that only bytes which arrive take memory, whatever size was offered.
-      buffers.push_back(std::make_unique_for_overwrite<std::byte[]>(size));  // NOLINT(*-avoid-c-arrays)
-      sought.push_back({{hashes.emplace_back(offer_.values[place].hash), offer_.values[place].size, size},
-                        {&rooms.emplace_back(buffers.back().get(), size), 1}});
-    }
-    Hints hints(lines_, hashes);
-    lines_.wait();
-    inquire(lines_, heir_.board_, hints, Errand::kGet, sought, offer_.holder());
-    KeeperLink keeper(heir_.agent_socket_);
-    for (size_t at = 0; const size_t place : places) {
-      const Sought& got = sought[at];
-      const std::byte* const bytes = buffers[at++].get();
-      if (got.finding == Finding::kEnclosed && !store(keeper, place, {bytes, got.size}, got.digest)) break;
-    }
-  }
-
-  // No value that is offered has a later one. The holder's word stands unless every device has answered.
-  ClearEpoch latest_epoch(NamespaceId space) {
-    const auto [known, is_new] = epochs_.try_emplace(space, offer_.latest_epoch);
-    if (is_new && lines_.prompt() == lines_.in_pool()) {
-      lines_.compared(space).reset();
-      const std::optional<ClearEpoch> epoch = Epochs(lines_, space).present();
-      if (epoch && lines_.compared(space) == lines_.in_pool()) known->second = *epoch;
-    }
-    return known->second;
-  }
-
-  // False if a device has failed it. The keeper abandons a reservation that is left unfinished.
-  bool store(KeeperLink& keeper, size_t place, ByteView bytes, uint64_t digest) {
-    const Heirloom& value = offer_.values[place];
-    const KeeperRequest request{.verb = Verb::kInherit,
-                                .index = index_.header().id,
-                                .space = value.space,
-                                .patience = kPatience,
-                                .epoch = latest_epoch(value.space)};
-    const Resort resort = offer_.terms.resort();
-    const WantedForHeirloom wanted{
-        .value = {value.hash, value.size},
-        .evicts_before = resort == Resort::kEvict ? last_use(place) : Instant::min(),
-        .demands = resort == Resort::kDemand ? 1U : 0U};
-    const auto room = keeper.ask<Placement>(request, bytes_of(wanted), kTimeout, interrupted_)[0];
-    const std::optional<Location> location = room.reserved ? index_.locate(room.reserved) : std::nullopt;
-    if (!room.reserved) causes_[place] = cause_of(room.denial, room_of(value.space, value.size));
-    if (!location) return true;
-    if (was_fenced_before(*location)) return false;
-    ValueMover<const std::byte>::Value moving{&*location, {&bytes, 1}};
-    ValueMover<const std::byte>::move(heir_.worker_, {&moving, 1}, kTimeout, [&] {
-      index_.touch_unfinished(room.reserved);
-      return interrupted_();
-    });
-    if (moving.outcome != Moved::kWhole) return false;
-    index_.note_digest(*location, digest);
-    return index_.finish(room.reserved, last_use(place));
-  }
-
-  // Deletes do not ask a fenced host, so what it had fetched by then may have been deleted since.
-  bool was_fenced_before(const Location& room) const {
-    return std::ranges::any_of(room.runs, [this](const PermitRun& run) {
-      const Era era{run.permit.era};
-      return std::ranges::count(standing_.enrolled, era) + std::ranges::count(standing_.awaited, era) == 0;
-    });
-  }
-
-  Decline::Cause cause_of(Denial denial, uint64_t size) {
-    if (denial == Denial::kAtCapacity || denial == Denial::kDrained) return Decline::kNoRoom;
-    if (room_is_away() || (is_refusal(denial) && survey().lacks_one)) return not_yet();
-    if (denial == Denial::kAtQuota) return cause_at_quota(size);
-    return is_refusal(denial) ? Decline::kPoolIsFull : Decline::kFailed;
-  }
-
-  Decline::Cause cause_at_quota(uint64_t size) {
-    const std::optional<uint64_t> left = survey().quota_left;
-    // A drained device that is away has no part of a quota, but keeps the parts from being added up.
-    if (away_.any() || (left && *left * kBlockBytes < size)) return Decline::kNoRoom;
-    // What is left of a quota may lie on another device, until a manager moves it.
-    return survey().quota_is_stuck ? not_yet() : Decline::kFailed;
-  }
-
-  // A holder of 0.5.0 takes any other cause than a failure for a lack of room.
-  Decline::Cause not_yet() const {
-    return offer_.terms.elapsed() == 0s ? Decline::kFailed : Decline::kNotYet;
-  }
-
-  bool room_is_away() {
-    const DeviceSet away = devices_away(lines_);
-    if (std::exchange(away_, away) != away) room_is_away_ = any_would_grant(lines_, away);
-    return room_is_away_;
-  }
-
-  const library::GrantReader::Devices& survey() {
-    if (!devices_.host_is_drained)
-      devices_ = library::GrantReader::await_survey(heir_.worker_, std::exchange(survey_patience_, 0s));
-    return devices_;
-  }
-
-  // The holder gives its copies up at the receipt, so others must find these by then. A device that stays
-  // away gets its hints when it is back, and until then the holder's were of no use either.
-  void publish() {
-    std::vector<KeyHash> hashes;
-    for (size_t place = 0; place < offer_.values.size(); ++place) {
-      if (find(place)) hashes.push_back(offer_.values[place].hash);
-    }
-    std::vector<size_t> all(hashes.size());
-    std::iota(all.begin(), all.end(), 0);
-    DeviceSet lacking;
-    poll_until(kPatience, kPauseForHints, [&] {
-      if (lacking.any()) lines_.begin(lines_.waits());
-      Hints hints(lines_, hashes);
-      lines_.wait();
-      lacking = hints.publish(all);
-      return (lacking & ~lines_.refusing()).none() || interrupted_() ||
-             !library::GrantReader::survey(heir_.worker_, {}).all_up;
-    });
-    index_.header().lacking_hints |= lacking.to_ullong();
-  }
-
-  Heir& heir_;
-  const Index& index_ = heir_.index_;
-  Lines& lines_;
-  const Interrupted interrupted_ = lines_.waits().interrupted;
-  const Standing standing_ = lines_.standing();  // before any value was fetched
-  const Offer& offer_;
-  Estate& estate_ = heir_.estate_for(offer_);
-  std::vector<Decline::Cause> causes_;  // by place, for those that it turns out to lack
-  std::map<NamespaceId, ClearEpoch> epochs_;
-  DeviceSet away_;
-  bool room_is_away_ = false;
-  library::GrantReader::Devices devices_;
-  Duration survey_patience_ = kPatience;
-};
-
-// A bequest's offers are all dated from its quickest. If each were dated by its own arrival, a slow one's
-// values would seem newer than they are, and evict those of an earlier offer.
-Heir::Estate& Heir::estate_for(const Offer& offer) {
-  const uint32_t bequest = bequest_of(offer.letter.ticket);
-  const auto [found, is_new] = estates_.try_emplace(offer.holder());
+Heir::Estate& Heir::hear_from(Head giver, const Proposal& proposal) {
+  const Instant now = Instant::clock::now();
+  const auto [found, is_new] = estates_.try_emplace(giver);
   Estate& estate = found->second;
-  if (is_new || estate.bequest != bequest)
-    estate = {.bequest = bequest, .evictions_before = index_.header().evictions};
-  estate.began = std::min(estate.began, offer.came_at - offer.terms.elapsed());
+  estate.heard_at = now;
+  const Duration lead = now - within_range(proposal.sent_at);
+  const bool is_timed = proposal.wish != Wish::kManifest;
+  if (is_timed && (is_new || lead < estate.lead || lead > estate.lead + kSlowestLetter)) estate.lead = lead;
   return estate;
 }
 
-// Values may also have been deleted, or passed on again, which is no loss.
-Account Heir::account_for(Estate& estate, const Lines& lines) const {
-  const auto has_ended = [&lines](const PermitRun& run) { return !lines.place_of(run); };
-  const uint64_t evictions = index_.header().evictions - estate.evictions_before;
-  const bool has_lost_any = std::ranges::any_of(estate.samples | std::views::values, has_ended);
-  if (evictions == 0 && !has_lost_any) return {};
-  std::ranges::sort(estate.taken);  // since an offer may be repeated
-  estate.taken.erase(std::ranges::unique(estate.taken).begin(), estate.taken.end());
-  const auto gone = static_cast<uint32_t>(std::ranges::count_if(estate.taken, [&](const KeyHash& hash) {
-    const std::optional<Location> copy = index_.find({hash}, Duration::max());
-    return !copy || std::ranges::any_of(copy->runs, has_ended);  // the keeper may have yet to notice
-  }));
-  const auto evicted = static_cast<uint32_t>(std::min<uint64_t>(evictions, gone));
-  return {evicted, has_lost_any ? gone - evicted : 0};
+void Heir::count_displaced(const Estate& estate, absl::FunctionRef<void()> evict) {
+  const auto is_gone = [this](EntryRef value) {
+    const uint64_t word = parts_.index.entry(value.id()).state;
+    return !value.is_current(word) || !state::is_visible(word);
+  };
+  std::vector<Estate*> open;
+  for (Estate& each : estates_ | std::views::values) {
+    if (&each == &estate || Instant::clock::now() < each.heard_at + kPromiseLasts) open.push_back(&each);
+  }
+  for (Estate* each : open) std::erase_if(each->values, is_gone);
+  evict();
+  for (Estate* each : open) each->displaced += std::erase_if(each->values, is_gone);
 }
 
-void Heir::offer(size_t device, const Delivery& letter, ByteView note) {
-  const auto terms = read_as<OfferTerms>(note);
-  std::vector<Heirloom> values = read_all<Heirloom>(note.subspan(sizeof terms));
-  if (!is_sound(values)) return;
-  const ByteView rest = note.subspan(sizeof terms + values.size() * sizeof(Heirloom));
-  const ClearEpoch epoch = rest.size() == sizeof(ClearEpoch) ? read_as<ClearEpoch>(rest) : ClearEpoch{};
-  try {
-    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&Heir::run, this));
-  } catch (const std::system_error&) {
+// Beyond a capacity the oldest values go once the parcel is in, which is worth it if half of what it has of
+// some namespace stays. A quota would refuse the parcel, so its room is made now.
+bool Heir::make_room(const Proposal& proposal, const BytesBySpace& spaces, Duration lead, BlockCount room) {
+  Store& store = parts_.store;
+  const Instant used =
+      within_range(proposal.sent_at) + lead - std::clamp<Duration>(proposal.idle, 0s, kLongestIdle);
+  const auto half_stays = [&](const auto& part) {
+    const auto& [space, bytes] = part;
+    const uint64_t excess = beyond(store.bytes_in(space) + (bytes + 1) / 2, store.capacity(space));
+    return excess == 0 || store.has_older(space, used, excess);
+  };
+  if (proposal.blocks > 0 && std::ranges::none_of(spaces, half_stays)) return false;
+  const BlockCount lacking = beyond(proposal.blocks, room);
+  if (lacking == 0) return true;
+  const std::vector<BlockId> older = store.coldest_blocks(lacking, {}, used);
+  if (older.size() == lacking) store.evict_blocks(older, CacheEvent::kFull);
+  return older.size() == lacking;
+}
+
+void Heir::pass_on(const Key& key, uint32_t offers, std::optional<Head> head) {
+  if (forwards_.contains(key)) return;
+  accept_where_enrolled();
+  forwards_[key] = std::async(forward_offers, std::ref(parts_.worker), tag_of_parcel(key.second), offers,
+                              head, stop_.get_token());
+}
+
+void Heir::take(const KeepersLetter& letter, bool is_leaving) {
+  if (letter.note.size() < sizeof(Proposal)) return;
+  const auto proposal = read_as<Proposal>(letter.note);
+  if (proposal.wish < Wish::kBid || proposal.wish > Wish::kForward) return;
+  const Key key{letter.head, letter.ticket};
+  auto found = intakes_.find(key);
+  if (proposal.wish == Wish::kForward && proposal.most_load < kMaxHeads)
+    pass_on(key, proposal.blocks, static_cast<Head>(proposal.most_load));
+  if (proposal.wish == Wish::kForget && lapsed_.contains(key)) pass_on(key, kMaxDevices, std::nullopt);
+  if (proposal.wish == Wish::kForward || proposal.wish == Wish::kForget) lapsed_.erase(key);
+  if (proposal.wish == Wish::kForget || proposal.wish == Wish::kForward) {
+    if (found != intakes_.end() && !found->second.accepting.valid()) intakes_.erase(found);
     return;
   }
-  const std::lock_guard lock(mutex_);
-  // It keeps the place of the one that it repeats.
-  const auto earlier = std::ranges::find(offers_, letter.from.head, &Offer::holder);
-  (earlier != offers_.end() ? *earlier : offers_.emplace_back()) = {device, letter, std::move(values), terms,
-                                                                    epoch};
-  index_.header().inherits = 1;
-  offered_.notify_one();
-}
-
-void Heir::decline(Lines& lines, size_t device, const Delivery& letter, ByteView note) {
-  std::vector<Decline> all(std::min((note.size() - sizeof(OfferTerms)) / sizeof(Heirloom), kMostAsked));
-  for (uint16_t place = 0; Decline & each : all) each = {place++, Decline::kNoRoom};
-  send_receipt(lines, device, letter, {}, bytes_of_all(all));
-}
-
-void Heir::answer(const Offer& offer, Lines& lines) {
-  const Receipt front{.index = index_.header().id};
-  if (offer.terms.resort() == Resort::kAccount) {
-    return send_receipt(lines, offer.device, offer.letter, front,
-                        bytes_of(account_for(estate_for(offer), lines)));
+  BytesBySpace spaces;
+  if (proposal.wish != Wish::kManifest) {
+    for (const auto [space, bytes] : read_all<SpaceInParcel>(ByteView(letter.note).subspan(sizeof proposal)))
+      spaces[space] = bytes;
   }
-  send_receipt(lines, offer.device, offer.letter, front, bytes_of_all(Intake(*this, lines, offer).run()));
+  const bool evicts = proposal.wish == Wish::kPromiseEvicting;
+  const bool is_new = found == intakes_.end() && (evicts || proposal.wish == Wish::kPromise);
+  if (is_new) {
+    parts_.holder.release_spares();
+    GrantReader::await_survey(parts_.worker, kSurveyPatience);
+  }
+  const Terms before = terms(is_leaving);
+  const Bid& bid = before.bid;
+  const Estate& estate = hear_from(letter.head, proposal);
+  const BlockCount allowed = parts_.store.block_count() + bid.room;
+  // A parcel that has come since the giver chose may have taken this host's oldest values.
+  bool is_wanted = is_new && bid.is_leaving == 0 && bid.load <= proposal.most_load &&
+                   (evicts ? bid.is_busy == 0 && bid.inheritances == proposal.inheritances
+                           : std::min<BlockCount>(before.takes(proposal.blocks, spaces, false), bid.room) ==
+                                 proposal.blocks);
+  if (is_wanted && evicts)
+    count_displaced(estate, [&] { is_wanted = make_room(proposal, spaces, estate.lead, bid.room); });
+  // Or this host's own sets would take what its quota has left, and the give would be refused.
+  if (is_wanted) parts_.store.limit_growth(allowed - proposal.blocks, kPromiseLasts);
+  if (is_wanted || (proposal.wish == Wish::kPromiseAgain && found == intakes_.end())) {
+    lapsed_.erase(key);
+    parts_.index.header().inherits = 1;
+    found = intakes_
+                .emplace(key, Intake{.spaces = std::move(spaces),
+                                     .promise = uint64_t{randombytes_random()} << 1 | 1,
+                                     .blocks = proposal.blocks,
+                                     .others_oldest = Instant::clock::now() -
+                                                      std::clamp<Duration>(proposal.idle, 0s, kLongestIdle)})
+                .first;
+  }
+  if (found == intakes_.end()) return answer(letter, before, nullptr);
+  Intake& intake = found->second;
+  intake.last = {letter.head, letter.ticket, letter.via};
+  intake.heard_at = Instant::clock::now();
+  if (proposal.wish == Wish::kManifest && letter.note.size() >= sizeof(ManifestPart))
+    receive(intake, read_as<ManifestPart>(letter.note), ByteView(letter.note).subspan(sizeof(ManifestPart)));
+  answer(letter, terms(is_leaving), &intake);
 }
 
-void Heir::run(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "heir");
-  const Interrupted interrupted = [stop] { return stop.stop_requested(); };
-  const auto has_work = [this] {
-    index_.header().inherits = offers_.empty() ? 0 : 1;
-    return !offers_.empty();
+// Deletes ask only those that are on a roll.
+void Heir::accept_where_enrolled() {
+  std::set<uint64_t> eras;
+  for (const Era era : lender_.standing().enrolled) eras.insert(raw(era));
+  GrantReader::accept_only_in(parts_.worker, eras);
+}
+
+void Heir::receive(Intake& intake, const ManifestPart& part, ByteView bytes) {
+  if (part.promise != intake.promise || part.offset != intake.received.size() || intake.manifest ||
+      intake.is_published)
+    return;
+  append(intake.received, bytes);
+  if (intake.received.size() < part.total) return;
+  const Instant dated_at = within_range(part.dated_at);
+  const Instant latest = std::min(dated_at + estates_[intake.last.head].lead, Instant::clock::now());
+  const Instant earliest = intake.promised_at - (std::max(within_range(part.sent_at), dated_at) - dated_at);
+  intake.manifest = Manifest::read(intake.received, latest, latest - earliest);
+  if (!intake.manifest) {
+    spdlog::warn("head {}'s list of values makes no sense", raw(intake.last.head));
+    intake.manifest = Manifest{.offers = 1};  // so its blocks are released
+  }
+  if (intake.manifest->offers == 0) return reserve_copies(intake, *intake.manifest);
+  accept_where_enrolled();
+  intake.accepting = std::async(accept_offers, std::ref(parts_.worker), tag_of_parcel(intake.last.ticket),
+                                intake.manifest->offers, stop_.get_token());
+}
+
+std::optional<EntryRef> Heir::reserve(const Heirloom& value, Instant evicts_before) {
+  Store& store = parts_.store;
+  const uint64_t size = room_of(value.name.space, value.size);
+  const uint64_t evictions = parts_.index.header().evictions;
+  const bool is_within_capacity = store.bytes_in(value.name.space) + size <= store.capacity(value.name.space);
+  const std::optional<EntryRef> reserved = store.reserve_over_older(value, evicts_before);
+  if (is_within_capacity && (!reserved || parts_.index.header().evictions > evictions)) {
+    const Instant now = Instant::clock::now();
+    least_unplaced_ = now < unplaced_until_ ? std::min(least_unplaced_, size) : size;
+    unplaced_until_ = now + kPromiseLasts;
+  }
+  return reserved;
+}
+
+void Heir::reserve_copies(Intake& intake, const Manifest& manifest) {
+  Store& store = parts_.store;
+  intake.fates.resize(manifest.values.size());
+  store.confine_shared_values(lender_.confinement());
+  parts_.holder.begin_batch(kSurveyPatience);
+  count_displaced(estates_[intake.last.head], [&] {
+    for (size_t at = 0; at < manifest.values.size(); ++at) {
+      const Heirloom& value = manifest.values[at];
+      // The first is settled either way, so that every parcel makes progress.
+      const Instant before = at == 0 ? value.used : std::min(value.used, intake.others_oldest);
+      const std::optional<EntryRef> reserved = reserve(value, before);
+      const std::optional<Location> room = reserved ? parts_.index.locate(*reserved) : std::nullopt;
+      if (room && lender_.answers_for(*room)) {
+        intake.copies.push_back({at, value.name.hash, *room});
+      } else if (reserved) {
+        store.abandon(*reserved, Store::Stores::kNone);
+      } else if (before == value.used && !store.awaits_room() && !parts_.holder.unanswered_since()) {
+        intake.fates[at] = Fate::kNoRoom;
+      }
+    }
+  });
+  parts_.holder.end_batch();
+  intake.accepting = std::async([this, last = intake.last, copies = std::span(intake.copies)] {
+    fetch_copies(parts_.worker, board_, last.head, last.via.value_or(Era{}), copies, stop_.get_token());
+    return std::vector<Claim>();
+  });
+}
+
+void Heir::finish_copies(Intake& intake, const Manifest& manifest) {
+  for (const Copy& copy : std::exchange(intake.copies, {})) {
+    if (copy.digest) parts_.store.finish_heirloom(copy.room, manifest.values[copy.place], *copy.digest);
+    parts_.store.abandon(copy.room.entry, copy.may_land ? Store::Stores::kMayLand : Store::Stores::kNone);
+  }
+}
+
+void Heir::abandon() {
+  stop_.request_stop();
+  for (Intake& intake : intakes_ | std::views::values) {
+    if (intake.copies.empty() || !intake.manifest) continue;
+    intake.accepting.wait();
+    finish_copies(intake, *intake.manifest);
+  }
+}
+
+void Heir::adopt(Intake& intake, const Manifest& manifest) {
+  std::map<uint64_t, BlockId> by_number;
+  for (Claim& accepted : intake.accepting.get()) {
+    for (Claim& claim : GrantReader::split(parts_.worker, accepted)) {
+      const uint64_t number = claim.block(0);
+      const auto hold = [&](BlockId id) { return parts_.holder.hold(id, std::move(claim)); };
+      if (const std::optional<BlockId> id = parts_.store.add_block(hold)) by_number[number] = *id;
+    }
+  }
+  const auto block_at = [&](BlockId place) {
+    const auto found = by_number.find(manifest.blocks[raw(place)]);
+    return found == by_number.end() ? std::nullopt : std::optional(found->second);
   };
-  while (!interrupted()) {
-    std::unique_lock lock(mutex_);
-    if (!offered_.wait_for(lock, stop, kEstatesLast, has_work) || interrupted()) {
-      estates_.clear();
-      continue;
-    }
-    const Offer offer = std::move(offers_.front());
-    offers_.pop_front();
-    lock.unlock();
-    try {
-      const Switchboard::Borrowed lines = board_.borrow(worker_, interrupted);
-      lines->begin({kPatience, kTimeout, interrupted});
-      if (lines->prompt().any()) answer(offer, *lines);
-    } catch (const std::exception& error) {
-      spdlog::warn("cannot take over head {}'s values: {}", raw(offer.holder()), error.what());
-    }
+  finish_copies(intake, manifest);
+  std::vector<bool> came;
+  std::set<NamespaceId> spaces;
+  for (const Heirloom& value : manifest.values) {
+    came.push_back(parts_.store.adopt(value, block_at));
+    spaces.insert(value.name.space);
   }
+  Estate& estate = estates_[intake.last.head];
+  const uint64_t evictions_before = parts_.index.header().evictions;
+  count_displaced(estate, [&] {
+    for (const NamespaceId space : spaces) parts_.store.fit_to_capacity(space);
+  });
+  intake.displaced = std::exchange(estate.displaced, 0);
+  ++parts_.index.header().inheritances;
+  // The last keeper may have adopted them.
+  std::vector<KeyHash> keys;
+  for (size_t at = 0; const Heirloom& value : manifest.values) {
+    const std::optional<Location> copy =
+        value.is_erased ? std::nullopt : parts_.index.find(value.name, Duration::max());
+    // A user may have deleted it by now.
+    if (came[at++] && !copy) {
+      const bool was_evicted = intake.without_room < parts_.index.header().evictions - evictions_before;
+      was_evicted ? ++intake.without_room : ++intake.adopted[parts_.store.era_of(by_number.begin()->second)];
+    }
+    if (!copy) continue;
+    if (!intake.fates.empty()) intake.fates[at - 1] = Fate::kCopied;
+    ++intake.adopted[Era{copy->runs[0].permit.era}];
+    keys.push_back(value.name.hash);
+    estate.values.push_back(copy->entry);
+  }
+  intake.blocks = 0;
+  intake.spaces.clear();
+  measured_at_ = {};
+  intake.is_published = parts_.mailroom.publish(std::move(keys));
+}
+
+void Heir::answer(const KeepersLetter& letter, Terms terms, const Intake* intake) {
+  Bid& bid = terms.bid;
+  const Standing standing = lender_.standing();
+  if (standing.enrolled.empty()) return;
+  bid.index = parts_.index.header().id;
+  for (const size_t device : standing.prompt | std::views::values) bid.devices |= uint64_t{1} << device;
+  std::map<Era, uint64_t> eras;
+  if (intake != nullptr) {
+    bid.promise = intake->promise;
+    bid.received = intake->received.size();
+    bid.is_receipt = intake->is_open() ? 0 : 1;
+    bid.without_room = intake->without_room;
+    eras = intake->adopted;
+    if (!intake->is_open()) terms.fates = intake->fates;
+  }
+  bid.displaced =
+      intake != nullptr && !intake->is_open() ? intake->displaced : estates_[letter.head].displaced;
+  for (const Era era : standing.enrolled) eras.try_emplace(era);
+  for (const Era era : standing.awaited) eras.try_emplace(era);
+  for (const auto& [era, adopted] : eras) terms.eras.push_back({era, adopted});
+  parts_.mailroom.send({letter.head, letter.ticket, letter.via, terms.write()});
+}
+
+// A giver that is only paused may yet send the manifest. Its next keeper answers that it knows of no such
+// parcel.
+void Heir::ask_after_lapsed(bool is_leaving) {
+  const Instant now = Instant::clock::now();
+  if (lapsed_.empty() || now < asked_at_ + kAskAgainAfter) return;
+  asked_at_ = now;
+  const Census census = parts_.mailroom.census();
+  std::erase_if(lapsed_, [&](const auto& lapsed) {
+    const auto& [key, intake] = lapsed;
+    const auto giver = census.members.find(key.first);
+    const bool is_gone = census.is_whole && census.taken_at > intake.heard_at &&
+                         (giver == census.members.end() || !giver->second.is_on_roll);
+    is_gone ? pass_on(key, kMaxDevices, std::nullopt) : answer(intake.last, terms(is_leaving), nullptr);
+    return is_gone || now > intake.heard_at + kDefaultOfferLifetime;
+  });
+}
+
+bool Heir::step(bool is_leaving) {
+  ask_after_lapsed(is_leaving);
+  std::erase_if(forwards_,
+                [](const auto& forward) { return forward.second.wait_for(0s) == std::future_status::ready; });
+  if (estates_.empty() && intakes_.empty()) return !forwards_.empty();
+  std::erase_if(estates_, [](const auto& estate) {
+    return Instant::clock::now() > estate.second.heard_at + kReceiptStays;
+  });
+  for (Intake& intake : intakes_ | std::views::values) {
+    if (intake.accepting.valid() && intake.accepting.wait_for(0s) != std::future_status::timeout)
+      adopt(intake, std::exchange(intake.manifest, std::nullopt).value_or(Manifest()));
+    if (!intake.is_open() && !std::exchange(intake.has_sent_receipt, true))
+      answer(intake.last, terms(is_leaving), &intake);
+  }
+  std::erase_if(intakes_, [this, now = Instant::clock::now()](const auto& entry) {
+    const auto& [key, intake] = entry;
+    const bool ends =
+        !intake.manifest && now > intake.heard_at + (intake.is_published ? kReceiptStays : kPromiseLasts);
+    if (ends && intake.blocks > 0) lapsed_[key] = {intake.last, intake.heard_at};
+    return ends;
+  });
+  const auto intakes = intakes_ | std::views::values;
+  parts_.index.header().inherits =
+      std::ranges::all_of(intakes, [](const Intake& intake) { return intake.is_published != nullptr; }) ? 0
+                                                                                                        : 1;
+  return !forwards_.empty() ||
+         std::ranges::any_of(intakes, [](const Intake& intake) { return !intake.has_sent_receipt; });
 }
 
 }  // namespace tenure::cache

@@ -1,63 +1,92 @@
-// Takes over the values that a drained host offers. On a thread of its own, it gets and sets them as a user
-// would, but under the hashes and ages that they have, so that none outlives a clear or evicts a newer one.
+// Takes over the blocks that leaving hosts give, and copies the values that they cannot. Parcel is the other
+// end.
 #pragma once
 
-#include <thread>
-
-#include "client/cache/index.h"
-#include "client/cache/sharing/notes.h"
-#include "client/cache/sharing/switchboard.h"
+#include "client/cache/sharing/copier.h"
+#include "client/cache/sharing/lender.h"
+#include "client/cache/sharing/parcel.h"
 
 namespace tenure::cache {
 
 class Heir {
  public:
-  Heir(std::filesystem::path agent_socket, Worker& worker, const Index& index)
-      : agent_socket_(std::move(agent_socket)), worker_(worker), index_(index) {
-    index.header().inherits = 0;
-  }
+  Heir(const Parcel::Parts& parts, Lender& lender);
+  Heir(const Heir&) = delete;
+  ~Heir() { stop_.request_stop(); }
 
-  // An offer that makes no sense, or that it has no thread for, goes unanswered.
-  void offer(size_t device, const Delivery& letter, ByteView note);
-  // For a host that is drained itself.
-  static void decline(Lines& lines, size_t device, const Delivery& letter, ByteView note);
+  // A letter that makes no sense goes unanswered.
+  void take(const KeepersLetter& letter, bool is_leaving);
+  bool knows(const KeepersLetter& letter) const { return intakes_.contains({letter.head, letter.ticket}); }
+  // True while it has a promise to keep.
+  bool step(bool is_leaving);
+  // Ends its reservations. The next keeper does the rest.
+  void abandon();
 
  private:
-  struct Offer {
-    Head holder() const { return letter.from.head; }
+  // What it has of one parcel.
+  struct Intake {
+    bool is_open() const { return !is_published || !*is_published; }
 
-    size_t device = 0;
-    Delivery letter;
-    std::vector<Heirloom> values;
-    OfferTerms terms;
-    ClearEpoch latest_epoch{};
-    Instant came_at = Instant::clock::now();
+    KeepersLetter last;  // with no note
+    Instant heard_at;
+    BytesBySpace spaces;  // this and the next until they are in the store
+    uint64_t promise = 0;
+    Instant promised_at = Instant::clock::now();
+    BlockCount blocks = 0;
+    Instant others_oldest;  // about. Another heir should evict before this one takes anything newer
+    Bytes received;
+    std::optional<Manifest> manifest;
+    std::vector<Copy> copies;
+    std::vector<Fate> fates;
+    std::future<std::vector<Claim>> accepting;  // or copying, which gives none
+    std::shared_ptr<const std::atomic<bool>> is_published;
+    std::map<Era, uint64_t> adopted;
+    uint32_t without_room = 0;
+    uint32_t displaced = 0;
+    bool has_sent_receipt = false;
   };
-  // What it has of one bequest.
+  // What it has of one leaving host.
   struct Estate {
-    uint32_t bequest = 0;
-    Instant began = Instant::max();  // when the holder's clock did, by this host's
-    uint64_t evictions_before = 0;
-    std::vector<KeyHash> taken;
-    std::map<uint64_t, PermitRun> samples;  // of where they lay, by era
+    // Of this host's clock over that one's, by its quickest letter. If each were dated by its own arrival, a
+    // slow one's values would seem newer than they are, and evict those of an earlier parcel.
+    Duration lead{};
+    Instant heard_at;
+    std::vector<EntryRef> values;
+    uint32_t displaced = 0;  // since the last receipt
   };
-  class Intake;
+  using Key = std::pair<Head, uint64_t>;
 
-  Estate& estate_for(const Offer& offer);
-  Account account_for(Estate& estate, const Lines& lines) const;
-  void answer(const Offer& offer, Lines& lines);
-  void run(const std::stop_token& stop);
+  Terms terms(bool is_leaving);
+  Instant coldest_block_use();
+  Estate& hear_from(Head giver, const Proposal& proposal);
+  bool make_room(const Proposal& proposal, const BytesBySpace& spaces, Duration lead, BlockCount room);
+  // Runs `evict` for a parcel of `estate`, and counts what that takes from each host that is still leaving.
+  void count_displaced(const Estate& estate, absl::FunctionRef<void()> evict);
+  void accept_where_enrolled();
+  void receive(Intake& intake, const ManifestPart& part, ByteView bytes);
+  std::optional<EntryRef> reserve(const Heirloom& value, Instant evicts_before);
+  void reserve_copies(Intake& intake, const Manifest& manifest);
+  void finish_copies(Intake& intake, const Manifest& manifest);
+  void adopt(Intake& intake, const Manifest& manifest);
+  // Gives the parcel's blocks to that head, or else releases them.
+  void pass_on(const Key& key, uint32_t offers, std::optional<Head> head);
+  void ask_after_lapsed(bool is_leaving);
+  void answer(const KeepersLetter& letter, Terms terms, const Intake* intake);
 
-  const std::filesystem::path agent_socket_;
-  Worker& worker_;
-  const Index& index_;
+  const Parcel::Parts parts_;
+  Lender& lender_;
+  Instant coldest_block_use_;
+  Instant measured_at_;  // that
+  // The smallest copy that has lately found no free room. Gaps can be too short, and the pool full.
+  uint64_t least_unplaced_ = 0;
+  Instant unplaced_until_;
   Switchboard board_;
-  std::map<Head, Estate> estates_;  // for its own thread
-
-  std::mutex mutex_;
-  std::condition_variable_any offered_;
-  std::deque<Offer> offers_;  // under the mutex; one at most from each host
-  std::jthread thread_;
+  std::stop_source stop_;
+  std::map<Key, std::future<void>> forwards_;
+  std::map<Head, Estate> estates_;
+  std::map<Key, Intake> intakes_;
+  std::map<Key, Intake> lapsed_;  // whose blocks may be on offer, with nobody left to list their values
+  Instant asked_at_;              // about those
 };
 
 }  // namespace tenure::cache

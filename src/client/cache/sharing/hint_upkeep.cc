@@ -1,9 +1,8 @@
 #include "client/cache/sharing/hint_upkeep.h"
 
-#include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/hint_moves.h"
 #include "client/cache/sharing/hints.h"
-#include "client/cache/sharing/inquiry.h"
+#include "client/cache/sharing/old_epoch.h"
 
 namespace tenure::cache {
 namespace {
@@ -64,7 +63,7 @@ void HintUpkeep::refresh_some() {
     const IndexEntry& entry = index_.entry(next_);
     if (!state::is_visible(entry.state) || !is_shared(entry.space)) continue;
     if (const NamespaceId space = entry.space; spaces_.insert(space).second) {
-      Epochs(lines_, space).pass_on();
+      OldEpoch(lines_, space).spread();
       doubted_ |= pool_ & ~lines_.prompt();  // one of them may have had it alone
     }
     const KeyHash hash{entry.hash[0], entry.hash[1]};
@@ -76,13 +75,12 @@ void HintUpkeep::refresh_some() {
   for (size_t at = 0; at < hashes.size(); ++at) {
     if (has(hashes[at])) own.push_back(at);
   }
-  const bool have_moved =
-      !std::ranges::all_of(own, [&](size_t at) { return hints.names(at, lines_.head()); });
   doubted_ |= hints.publish(std::move(own));
-  if (have_moved)
-    doubt_other_holders(lines_, hints, hashes);  // the device may have some from an earlier time
   if (raw(next_) < index_.entries_used()) return;
-  refreshing_.reset();
+  for (const size_t device : members(std::exchange(refreshing_, {}) & ~doubted_)) {
+    if (lines_.has(device, Feature::kAskedClears))  // it is a newcomer there no more
+      lines_.send(device, Op::kCas, bytes_of(Cas{lines_.layout(device).keepers.at(1)}));
+  }
   if ((doubted_ & pool_).none()) doubted_ |= HintMoves::declare_over(lines_);
 }
 

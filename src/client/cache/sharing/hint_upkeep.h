@@ -1,5 +1,5 @@
-// Keeps the hints in step with the keeper's values, a batch at a time. It also tells new memory their epochs,
-// which would otherwise go with the last old device if nobody used the namespace.
+// Keeps the hints in step with the keeper's values, a batch at a time. It also tells new memory their old
+// epochs, which would otherwise go with the last old device if nobody used the namespace.
 #pragma once
 
 #include "client/cache/sharing/lines.h"

@@ -18,15 +18,20 @@ uint64_t mix(uint64_t bits) {
   return bits ^ bits >> 33;
 }
 
-}  // namespace
-
-void note_enrolments(const Lines& lines, size_t device, const KeeperRoll& roll, Enrolments& enrolments) {
+template <typename Visit>
+void for_each_other(const Lines& lines, const KeeperRoll& roll, Visit visit) {
   for (size_t word = 0; word < roll.size(); ++word) {
     for (uint64_t bits = roll[word]; bits != 0; bits &= bits - 1) {
       const auto head = static_cast<Head>(word * 64 + std::countr_zero(bits));
-      if (head != lines.head()) enrolments[head].set(device);
+      if (head != lines.head()) visit(head);
     }
   }
+}
+
+}  // namespace
+
+void note_enrolments(const Lines& lines, size_t device, const KeeperRoll& roll, Enrolments& enrolments) {
+  for_each_other(lines, roll, [&](Head head) { enrolments[head].set(device); });
 }
 
 size_t hint_device(const KeyHash& hash, DeviceSet devices) {
@@ -87,6 +92,7 @@ void Hints::in_requests(std::span<const size_t> keys, Send send) const {
 }
 
 Hints::Hints(Lines& lines, std::span<const KeyHash> hashes) : lines_(lines) {
+  if (!hashes.empty()) for_each_other(lines, lines.last_roll(), [this](Head head) { enrolments_[head]; });
   keys_.reserve(hashes.size());
   for (const KeyHash& hash : hashes) {
     const size_t device = hint_device(hash, lines.in_pool());
@@ -99,17 +105,21 @@ Hints::Hints(Lines& lines, std::span<const KeyHash> hashes) : lines_(lines) {
     std::vector<Range> ranges;
     ranges.reserve(group.size() + 1);
     for (const size_t key : group) ranges.push_back({keys_[key].address, sizeof(HintBucket)});
-    ranges.push_back({lines_.layout(device).keepers.start, sizeof(KeeperRoll)});
-    lines_.send(device, Op::kLoad, bytes_of_all(ranges), this, [this, device, group](const ReplyView& reply) {
-      if (reply.payload.size() != group.size() * sizeof(HintBucket) + sizeof(KeeperRoll)) return;
-      heard_.set(device);
-      note_enrolments(lines_, device, read_as<KeeperRoll>(reply.payload.last(sizeof(KeeperRoll))),
-                      enrolments_);
-      for (size_t at = 0; at < group.size(); ++at) {
-        keys_[group[at]].bucket = read_as<HintBucket>(reply.payload, at);
-        keys_[group[at]].loaded_at = reply.now;
-      }
-    });
+    const size_t rolls = lines_.has(device, Feature::kAskedClears) ? 2 : 1;
+    ranges.push_back({lines_.layout(device).keepers.start, rolls * sizeof(KeeperRoll)});
+    lines_.send(
+        device, Op::kLoad, bytes_of_all(ranges), this, [this, device, group, rolls](const ReplyView& reply) {
+          if (reply.payload.size() != group.size() * sizeof(HintBucket) + rolls * sizeof(KeeperRoll)) return;
+          heard_.set(device);
+          const ByteView both = reply.payload.last(rolls * sizeof(KeeperRoll));
+          note_enrolments(lines_, device, read_as<KeeperRoll>(both), enrolments_);
+          if (rolls == 2)
+            for_each_other(lines_, read_as<KeeperRoll>(both, 1), [&](Head) { awaiting_.set(device); });
+          for (size_t at = 0; at < group.size(); ++at) {
+            keys_[group[at]].bucket = read_as<HintBucket>(reply.payload, at);
+            keys_[group[at]].loaded_at = reply.now;
+          }
+        });
   });
 }
 
@@ -119,6 +129,14 @@ Holders Hints::other_holders(size_t key) const {
     if (hint.is_for(keys_[key].hash) && hint.head() != lines_.head()) holders.push_back(hint.head());
   }
   return holders;
+}
+
+bool Hints::may_omit_any(size_t key, std::span<const Head> keepers) const {
+  const auto is_absent = [&](Head head) {
+    return !enrolments_.contains(head) || !enrolments_.at(head)[device(key)];
+  };
+  return !is_loaded(key) || is_flagged(key) || awaiting_[device(key)] ||
+         std::ranges::any_of(keepers, is_absent);
 }
 
 DeviceSet Hints::publish(std::vector<size_t> keys) {

@@ -34,8 +34,11 @@ class Hints {
   bool names(size_t key, Head holder) const { return keys_[key].place_of(holder).has_value(); }
   Holders other_holders(size_t key) const;
   bool is_flagged(size_t key) const { return keys_[key].flag().has_value(); }
+  // Whether its bucket may not name every holder, as when one of those keepers was not on its device's roll.
+  bool may_omit_any(size_t key, std::span<const Head> keepers) const;
   // The devices that have answered, and what their rolls said, which come with the hints.
   DeviceSet heard() const { return heard_; }
+  // The keepers of the lines' last roll are there too, though they may be on none of these.
   const Enrolments& enrolments() const { return enrolments_; }
 
   // Lets other hosts find those keys here, and waits for that. Returns the devices that may lack some.
@@ -67,6 +70,7 @@ class Hints {
   Lines& lines_;
   std::vector<Key> keys_;
   DeviceSet heard_;
+  DeviceSet awaiting_;  // the hints of another host that is new to their rolls
   Enrolments enrolments_;
   std::vector<size_t> outraced_;  // these two are for publishing
   std::array<size_t, kMaxDevices> unpublished_{};

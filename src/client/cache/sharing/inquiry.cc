@@ -1,44 +1,53 @@
 #include "client/cache/sharing/inquiry.h"
 
-#include <ranges>
+#include <thread>
 
 #include "client/cache/sharing/asks.h"
 #include "client/cache/sharing/canvass.h"
-#include "client/cache/sharing/courier.h"
-#include "core/net/poller.h"
 
 namespace tenure::cache {
 namespace {
 
-constexpr uint64_t kLeastForThread = 4 << 20;
+constexpr Duration kShortestPause = 500us;
+constexpr Duration kLongestPause = 20ms;
+constexpr size_t kMostLeads = kMaxHeads;  // or keepers that named each other would be asked without end
 
 class Inquiry {
  public:
   Inquiry(Lines& lines, Switchboard& board, const Hints& hints, Errand errand, std::span<Sought> keys)
       : lines_(lines), board_(board), hints_(hints), errand_(errand), keys_(keys), found_at_(keys.size()) {}
 
-  std::vector<std::optional<Head>> run(std::optional<Head> known_holder) {
+  std::vector<std::optional<Head>> run(bool asks_own_keeper) {
     std::vector<Lead> leads;
     for (size_t at = 0; at < keys_.size(); ++at) {
-      if (!keys_[at].finding)
-        leads.push_back({at, known_holder ? Holders{*known_holder} : hints_.other_holders(at)});
+      if (!keys_[at].finding) leads.push_back({at, hints_.other_holders(at)});
     }
-    if (!known_holder && !leads.empty() && board_.hint_moves().may_lack_a_keeper(hints_)) {
+    if (!leads.empty() && board_.hint_moves().may_lack_a_keeper(hints_)) {
       roll_ = load_roll(lines_);
       if (roll_.is_whole) board_.hint_moves().note_keepers(roll_.others);
     }
     guess_from_neighbours(leads);
+    for (Lead& lead : leads) {
+      if (asks_own_keeper) lead.holders.insert(lead.holders.begin(), lines_.head());
+    }
+    bool has_reloaded = false;
     for (bool asks_again = true; asks_again && !leads.empty();) {
       const DeviceSet prompt = lines_.prompt();
-      for (Lead& lead : leads) lead.asked = 0;
+      for (Lead& lead : leads) {
+        lead.asked = 0;
+        lead.heir.reset();
+      }
       follow(leads);
       for (Lead& lead : leads) lead.known = lead.holders.size();
-      if (!known_holder) ask_around(leads);
+      ask_around(leads);
       follow(leads);
       asks_again = lines_.has_lost_any(prompt);  // and perhaps an ask with it
       // An heir that is drained too may have passed it on since it answered.
       asks_again |= std::ranges::any_of(
           leads, [](const Lead& lead) { return lead.has_left && lead.holders.size() > lead.known; });
+      asks_again |=
+          std::ranges::any_of(leads, [](const Lead& lead) { return lead.heir.has_value(); }) && await_heirs();
+      asks_again = asks_again || (!std::exchange(has_reloaded, true) && reload_hints(leads));
     }
     return std::move(found_at_);
   }
@@ -51,6 +60,8 @@ class Inquiry {
     size_t asked = 0;       // of those
     size_t known = 0;       // before all members were last asked
     bool has_left = false;  // a host that its hint names, so an heir may just have taken it
+    bool was_cut = false;
+    std::optional<Head> heir;  // that has answered, and is yet to adopt it
   };
   using Groups = std::map<Head, std::vector<Sought*>>;
 
@@ -69,11 +80,22 @@ class Inquiry {
       ask(groups);
       Groups wrong_hints;
       for (Lead& lead : leads) {
-        const std::optional<Finding> finding = keys_[lead.key].finding;
+        const Sought& key = keys_[lead.key];
+        const std::optional<Finding> finding = key.finding;
+        if (lead.heir && board_.shuns(*lead.heir)) lead.heir.reset();
         if (!finding) continue;
         const Head holder = lead.holders[lead.asked - 1];
+        if (holder == lead.heir && finding != Finding::kAbsent) lead.heir.reset();
         if (finding >= Finding::kThere) {
           found_at_[lead.key] = holder;
+        } else if (key.heir) {
+          // After the giver, which says "absent" only once the heir has it.
+          if (std::ranges::count(std::span(lead.holders).subspan(lead.asked), *key.heir) == 0 &&
+              lead.holders.size() < kMostLeads)
+            lead.holders.push_back(*key.heir);
+          lead.heir = key.heir;
+        } else if (key.was_cut && !std::exchange(lead.was_cut, true)) {
+          --lead.asked;
         } else if (finding == Finding::kAbsent && hints_.names(lead.key, holder)) {
           wrong_hints[holder].push_back(&keys_[lead.key]);
           lead.has_left = true;
@@ -82,6 +104,40 @@ class Inquiry {
       for (const auto& [holder, keys] : wrong_hints) tell_about(Errand::kCheckHints, holder, keys);
       std::erase_if(leads, [this](const Lead& lead) { return found_at_[lead.key].has_value(); });
     }
+  }
+
+  // A holder that gave no answer may have passed the value on, and ended, since the hints were loaded. True
+  // if they now name another.
+  bool reload_hints(std::span<Lead> leads) {
+    std::vector<Lead*> unanswered;
+    std::vector<KeyHash> hashes;
+    for (Lead& lead : leads) {
+      if (lead.has_left || hints_.other_holders(lead.key).empty()) continue;
+      unanswered.push_back(&lead);
+      hashes.push_back(keys_[lead.key].asked.hash);
+    }
+    if (hashes.empty() || lines_.is_interrupted()) return false;
+    const Hints fresh(lines_, hashes);
+    lines_.wait();
+    bool is_news = false;
+    for (size_t at = 0; Lead * lead : unanswered) {
+      for (const Head holder : fresh.other_holders(at++)) {
+        if (std::ranges::count(lead->holders, holder) > 0) continue;
+        lead->holders.push_back(holder);
+        is_news = true;
+      }
+    }
+    return is_news;
+  }
+
+  // Returns after a pause, or false once it has waited for the call's timeout.
+  bool await_heirs() {
+    const Instant now = lines_.loop().now();
+    const Duration waited = now - awaits_since_.value_or(now);
+    awaits_since_ = now - waited;
+    if (waited > lines_.waits().timeout || lines_.is_interrupted()) return false;
+    std::this_thread::sleep_for(std::clamp<Duration>(waited / 4, kShortestPause, kLongestPause));
+    return true;
   }
 
   Groups next_to_ask(std::span<Lead> leads) {
@@ -102,8 +158,8 @@ class Inquiry {
     std::vector<Lead*> doubtful;
     std::vector<KeyHash> hashes;
     for (Lead& lead : leads) {
-      if (may_be_moving || lead.has_left || !hints_.is_loaded(lead.key) || hints_.is_flagged(lead.key) ||
-          roll_.lacks_any_on(hints_.device(lead.key))) {
+      if (lead.heir) continue;
+      if (may_be_moving || lead.has_left || hints_.may_omit_any(lead.key, roll_.others)) {
         doubtful.push_back(&lead);
         hashes.push_back(keys_[lead.key].asked.hash);
       }
@@ -130,54 +186,12 @@ class Inquiry {
     return way;
   }
 
-  size_t threads_for(uint64_t bytes) const {
-    if (errand_ != Errand::kGet || bytes < 2 * kLeastForThread) return 1;
-    return 1 +
-           std::min<uint64_t>({bytes / kLeastForThread - 1, net::usable_cores() - 1, board_.spare_seats()});
-  }
-
-  // A part for each thread, with about as many bytes as the others.
-  std::vector<std::vector<PlannedAsk>> plan(const Groups& groups) const {
-    uint64_t total = 0;
-    for (const Sought* key : groups | std::views::values | std::views::join) total += key->asked.most;
-    const uint64_t each = total / threads_for(total) + 1;
-    std::vector<std::vector<PlannedAsk>> parts(1);
-    uint64_t planned = 0;
-    for (const auto& [holder, keys] : groups) {
-      const std::optional<size_t> way = way_to(holder, keys);
-      if (!way) continue;
-      for (Sought* key : keys) {
-        if (planned >= parts.size() * each) parts.emplace_back();
-        std::vector<PlannedAsk>& part = parts.back();
-        if (part.empty() || part.back().holder != holder || part.back().keys.size() == kMostAsked)
-          part.push_back({holder, *way});
-        part.back().keys.push_back(key);
-        planned += key->asked.most;
-      }
-    }
-    return parts;
-  }
-
-  void ask(Groups& groups) {
-    std::erase_if(groups, [this](const auto& group) { return board_.shuns(group.first); });
-    const std::vector<std::vector<PlannedAsk>> parts = plan(groups);
-    std::list<Courier> couriers;
-    for (const auto& part : parts | std::views::drop(1)) couriers.emplace_back(lines_, board_, part);
-    ask_here(parts[0]);
-    std::vector<PlannedAsk> left;
-    for (size_t at = 1; Courier & courier : couriers) {
-      if (!courier.finish()) left.insert(left.end(), parts[at].begin(), parts[at].end());
-      ++at;
-    }
-    if (!left.empty()) ask_here(left);
-    if (couriers.empty()) return;
-    // The threads' asks came in any order, and the order of use decides which end of a prompt goes first.
-    for (const auto& [holder, keys] : groups) tell_about(Errand::kTouch, holder, keys);
-  }
-
-  void ask_here(std::span<const PlannedAsk> planned) {
+  void ask(const Groups& groups) {
     Asks asks(lines_, errand_);
-    for (const PlannedAsk& one : planned) asks.send(one.holder, one.device, one.keys);
+    for (const auto& [holder, keys] : groups) {
+      const std::optional<size_t> way = board_.shuns(holder) ? std::nullopt : way_to(holder, keys);
+      if (way) asks.send(holder, *way, keys);
+    }
     asks.finish(board_);
   }
 
@@ -191,24 +205,15 @@ class Inquiry {
   const Errand errand_;
   const std::span<Sought> keys_;
   std::vector<std::optional<Head>> found_at_;
+  std::optional<Instant> awaits_since_;
   Roll roll_;  // empty unless some keeper seemed to be missing from a device
 };
 
 }  // namespace
 
 std::vector<std::optional<Head>> inquire(Lines& lines, Switchboard& board, const Hints& hints, Errand errand,
-                                         std::span<Sought> keys, std::optional<Head> known_holder) {
-  return Inquiry(lines, board, hints, errand, keys).run(known_holder);
-}
-
-void doubt_other_holders(Lines& lines, const Hints& hints, std::span<const KeyHash> hashes) {
-  std::deque<Sought> keys;
-  std::map<std::pair<Head, size_t>, std::vector<Sought*>> groups;  // by holder and device
-  for (size_t at = 0; at < hashes.size(); ++at) {
-    for (const Head holder : hints.other_holders(at))
-      groups[{holder, hints.device(at)}].push_back(&keys.emplace_back(Sought{{hashes[at]}}));
-  }
-  for (const auto& [way, group] : groups) tell(lines, Errand::kCheckHints, way.first, way.second, group);
+                                         std::span<Sought> keys, bool asks_own_keeper) {
+  return Inquiry(lines, board, hints, errand, keys).run(asks_own_keeper);
 }
 
 }  // namespace tenure::cache

@@ -8,12 +8,9 @@
 namespace tenure::cache {
 
 // Seeks the keys that have no finding yet, and returns the holder of each that it finds.
+// It waits for those that are on their way to an heir, which this host's keeper too may name.
 // REQUIRES: the first hints are these keys'.
 std::vector<std::optional<Head>> inquire(Lines& lines, Switchboard& board, const Hints& hints, Errand errand,
-                                         std::span<Sought> keys, std::optional<Head> known_holder = {});
-
-// For a publisher. Has the other hosts that the hints name check theirs, since a keeper that starts empty
-// knows of none, and a program of 0.5.0 reads only a key's first.
-void doubt_other_holders(Lines& lines, const Hints& hints, std::span<const KeyHash> hashes);
+                                         std::span<Sought> keys, bool asks_own_keeper);
 
 }  // namespace tenure::cache

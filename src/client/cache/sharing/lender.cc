@@ -6,8 +6,6 @@
 
 #include "client/cache/sharing/answer_writer.h"
 #include "client/cache/sharing/ask_queues.h"
-#include "client/cache/sharing/epochs.h"
-#include "client/cache/sharing/heir.h"
 #include "client/cache/sharing/hint_upkeep.h"
 
 namespace tenure::cache {
@@ -18,18 +16,15 @@ constexpr Duration kRest = 50ms;
 constexpr Duration kRestBetweenBatches = 10ms;
 // A connection that only listens would never find out that the device's machine has gone.
 constexpr Duration kProbeEvery = 2s;
-constexpr Duration kOffersComeWithin = 5s;  // of each other, while their holder has hope of room here
 
 class Desk : private Lines::Reader {
  public:
-  Desk(const std::filesystem::path& agent_socket, Worker& worker, const Index& index, Loans& loans,
-       std::atomic<Instant>& offered_at, bool doubts_membership)
+  Desk(Worker& worker, const Index& index, Loans& loans, Mailroom& mailroom, bool doubts_membership)
       : index_(index),
         loans_(loans),
-        offered_at_(offered_at),
+        mailroom_(mailroom),
         lines_(worker, std::nullopt),
-        hints_(lines_, index, loans),
-        heir_(agent_socket, worker, index) {
+        hints_(lines_, index, loans) {
     lines_.set_reader(this);
     if (doubts_membership) lines_.doubt_membership();
     loans_.on_want([this] { ring(); });
@@ -37,8 +32,7 @@ class Desk : private Lines::Reader {
   Desk(const Desk&) = delete;
   ~Desk() override { loans_.on_want(nullptr); }
 
-  void serve(const std::stop_token& stop, const std::function<std::shared_ptr<BequestNews>()>& wanted_bequest,
-             const std::function<void(Standing)>& note_standing) {
+  void serve(const std::stop_token& stop, const std::function<void(Standing)>& note_standing) {
     const std::stop_callback wake(stop, [this] { ring(); });
     net::Loop& loop = lines_.loop();
     for (Instant probed = loop.now(); !stop.stop_requested();) {
@@ -49,11 +43,12 @@ class Desk : private Lines::Reader {
       warn_of_refusals();
       if (loop.now() >= probed + kProbeEvery) {
         probed = loop.now();
-        probe();
+        for (const size_t device : members(lines_.prompt())) lines_.send(device, Op::kCas, {});
       }
-      bequeath(wanted_bequest());
-      const Duration rest = hints_.step() || bequest_ ? kRestBetweenBatches : kRest;
+      for (const size_t device : members(mailroom_.run_errand(lines_))) hints_.doubt(device);
+      const Duration rest = hints_.step() ? kRestBetweenBatches : kRest;
       for (const Instant end = loop.now() + rest; loop.now() < end && !stop.stop_requested();) {
+        if (mailroom_.has_errands()) break;
         loop.turn(asks_.empty() ? end : loop.now() + 1ms);
         answer_asks();
       }
@@ -78,39 +73,6 @@ class Desk : private Lines::Reader {
 
   void ring() const { eventfd_write(bell_.get(), 1); }
 
-  void bequeath(const std::shared_ptr<BequestNews>& news) {
-    const Instant now = lines_.loop().now();
-    is_leaving_ = news != nullptr;
-    if (is_leaving_ || bequest_) bequeathed_at_ = now;
-    index_.header().bequeaths = now < bequeathed_at_ + kBequestLingers ? 1 : 0;
-    if (bequest_ && bequest_->news() != news) bequest_.reset();
-    // The hints of what it is still inheriting must not replace those of its own heirs.
-    if (is_leaving_ && !bequest_ && index_.header().inherits == 0) bequest_.emplace(lines_, index_, news);
-    if (bequest_) bequest_->step();
-  }
-
-  // A clear that succeeds has reached every device, so any one can tell of it. The probe comes first, since a
-  // former member's load would count as a rejected access.
-  void probe() {
-    for (bool is_first = true; const size_t device : members(lines_.prompt())) {
-      const Lines::Handler look = [this, device](const ReplyView& reply) {
-        if (reply.status == Status::kOk) look_for_clears(device);
-      };
-      lines_.send(device, Op::kCas, {}, this, std::exchange(is_first, false) ? look : nullptr);
-    }
-  }
-
-  void look_for_clears(size_t device) {
-    for (const auto& known : loans_.epochs()) {
-      const Range range{epoch_address(lines_.layout(device), known.first), sizeof(ClearEpoch)};
-      lines_.send(device, Op::kLoad, bytes_of(range), this,
-                  [this, space = known.first](const ReplyView& reply) {
-                    if (reply.status == Status::kOk && reply.payload.size() == sizeof(ClearEpoch))
-                      loans_.note_epoch(space, read_as<ClearEpoch>(reply.payload));
-                  });
-    }
-  }
-
   void warn_of_refusals() {
     const DeviceSet known = std::exchange(refusing_, lines_.refusing());
     for (const size_t device : members(refusing_ & ~known))
@@ -123,11 +85,9 @@ class Desk : private Lines::Reader {
     }
     if (delivery.part != Delivery::Part::kNote || bytes.size() < sizeof(Ask)) return;
     const Errand errand = read_as<Ask>(bytes).errand;
-    if (errand == Errand::kInherit) {
-      if (bytes.size() > sizeof(OfferTerms)) offered_at_ = Instant::clock::now();
-      is_leaving_ ? Heir::decline(lines_, device, delivery, bytes) : heir_.offer(device, delivery, bytes);
-    } else if (errand == Errand::kReceipt && bequest_) {
-      bequest_->take_receipt(delivery, bytes);
+    if (errand == Errand::kInherit || errand == Errand::kReceipt || errand == Errand::kReckon) {
+      if (delivery.from.box == kKeepersBox)
+        mailroom_.deliver({delivery.from.head, delivery.ticket, lines_.era(device), copy_of(bytes)});
     } else if (delivery.from.box != kKeepersBox || errand == Errand::kCheckHints) {
       asks_.add(device, delivery, bytes);
       answer_asks();
@@ -148,15 +108,16 @@ class Desk : private Lines::Reader {
     };
     DraftAnswer draft = write_answer(index_, loans_, place_of, ask.via, ask.note);
     const auto loan = std::make_shared<const Loan>(loans_, std::move(draft.lent));
-    for (const auto& [device, parts, ranges] : draft.letters) {
+    for (const DraftLetter& letter : draft.letters) {
       const uint64_t number = ++letters_;
-      if (!ranges.empty()) sent_[number] = {device, loan};
-      lines_.send(device, Op::kLetter,
-                  write_letter({ask.label.ticket, number, ask.label.from}, bytes_of_all(parts), ranges), this,
-                  [this, number, turn](const ReplyView& reply) {
-                    if (reply.status != Status::kOk) sent_.erase(number);
-                    answer_asks();
-                  });
+      if (!letter.ranges.empty()) sent_[number] = {letter.device, loan};
+      lines_.send(
+          letter.device, Op::kLetter,
+          write_letter({ask.label.ticket, number, ask.label.from}, bytes_of_all(letter.parts), letter.ranges),
+          this, [this, number, turn](const ReplyView& reply) {
+            if (reply.status != Status::kOk) sent_.erase(number);
+            answer_asks();
+          });
     }
   }
 
@@ -173,18 +134,16 @@ class Desk : private Lines::Reader {
 
   const Index& index_;
   Loans& loans_;
-  std::atomic<Instant>& offered_at_;
+  Mailroom& mailroom_;
   Lines lines_;
   DeviceSet refusing_;
   AskQueues asks_;
   HintUpkeep hints_;
-  Heir heir_;
-  std::optional<Bequest> bequest_;
-  bool is_leaving_ = false;
-  Instant bequeathed_at_ = Instant::min();
   const Fd bell_ = make_eventfd();
   const std::unique_ptr<net::Loop::Watch> watch_ =
       lines_.loop().watch(bell_.get(), [this] { recall_wanted(); });
+  const std::unique_ptr<net::Loop::Watch> mail_watch_ =
+      lines_.loop().watch(mailroom_.work_bell().get(), [this] { mailroom_.send_letters(lines_); });
   uint64_t letters_ = 0;
   std::map<uint64_t, Sent> sent_;  // by number, those of which a device may still read some
 };
@@ -199,11 +158,6 @@ void Lender::start(bool doubts_membership) {
   }
 }
 
-void Lender::bequeath(std::shared_ptr<BequestNews> news) {
-  const MutexLock lock(mutex_);
-  bequest_ = std::move(news);
-}
-
 bool Lender::answers_for(const Location& value) const {
   const MutexLock lock(mutex_);
   for (const PermitRun& run : value.runs) {
@@ -211,8 +165,6 @@ bool Lender::answers_for(const Location& value) const {
   }
   return !standing_.enrolled.empty();
 }
-
-bool Lender::inherits() const { return Instant::clock::now() < offered_at_.load() + kOffersComeWithin; }
 
 Standing Lender::standing() const {
   const MutexLock lock(mutex_);
@@ -233,15 +185,11 @@ void Lender::run(bool doubts_membership, const std::stop_token& stop) {
     const MutexLock lock(mutex_);
     standing_ = std::move(standing);
   };
-  const auto wanted_bequest = [this] {
-    const MutexLock lock(mutex_);
-    return bequest_;
-  };
   // The desk outlasts a failure, since its loans must.
   for (std::optional<Desk> desk; !stop.stop_requested();) {
     try {
-      (desk ? *desk : desk.emplace(agent_socket_, worker_, index_, loans_, offered_at_, doubts_membership))
-          .serve(stop, wanted_bequest, note_standing);
+      (desk ? *desk : desk.emplace(worker_, index_, loans_, mailroom_, doubts_membership))
+          .serve(stop, note_standing);
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer other hosts for now: {}", error.what());
       std::this_thread::sleep_for(kPatience);

@@ -3,15 +3,14 @@
 
 #include <thread>
 
-#include "client/cache/sharing/bequest.h"
 #include "client/cache/sharing/loans.h"
+#include "client/cache/sharing/mailroom.h"
 
 namespace tenure::cache {
 
 class Lender {
  public:
-  Lender(std::filesystem::path agent_socket, Worker& worker, const Index& index, Loans& loans)
-      : agent_socket_(std::move(agent_socket)), worker_(worker), index_(index), loans_(loans) {}
+  Lender(Worker& worker, const Index& index, Loans& loans) : worker_(worker), index_(index), loans_(loans) {}
 
   // It does nothing if the process is at its limit of threads.
   void start(bool doubts_membership = false);
@@ -21,27 +20,20 @@ class Lender {
   Standing standing() const;
   // The eras to which shared values must keep, because other devices refuse it. Empty if none does.
   std::vector<Era> confinement() const;
-  // Whether a drained host has offered it values in the last few seconds.
-  bool inherits() const;
+  Mailroom& mailroom() { return mailroom_; }
   bool has_started() const { return thread_.joinable(); }
   // REQUIRES: no more room will be reserved, since its letters may outlive it.
   void stop() { thread_ = {}; }
 
-  // Offers every shared value to the other members, until it is called with none.
-  // REQUIRES: no shared value is being written, or will be until then.
-  void bequeath(std::shared_ptr<BequestNews> news);
-
  private:
   void run(bool doubts_membership, const std::stop_token& stop);
 
-  const std::filesystem::path agent_socket_;
   Worker& worker_;
   const Index& index_;
   Loans& loans_;
-  std::atomic<Instant> offered_at_ = Instant::min();
+  Mailroom mailroom_;
   mutable Mutex mutex_;
   Standing standing_ ABSL_GUARDED_BY(mutex_);  // with none enrolled while it listens nowhere
-  std::shared_ptr<BequestNews> bequest_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

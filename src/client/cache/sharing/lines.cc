@@ -8,6 +8,7 @@ namespace tenure::cache {
 namespace {
 
 constexpr Duration kGrantLasts = 10ms;
+constexpr Duration kCountLasts = 100ms;
 constexpr Duration kDialAgainAfter = 20ms;
 constexpr Duration kAskAgainAfter = 2s;  // a denial
 constexpr Duration kDeadAfter = 5s;
@@ -42,9 +43,9 @@ class Lines::Line : private Link::Observer {
   void tend(Instant now) {
     if (!awaited_.empty() && is_silent_for(std::max(kDeadAfter, all_.waits_.timeout))) hang_up(0s);
     if (now >= leave_at_) hang_up(0s);
-    drop_letter();
     if (link_ || !credential_ || now < dial_at_) return;
     quiet_since_ = now;
+    heard_of_erasure_ = false;
     link_ = all_.loop_.dial(endpoint_, credential_->for_purpose(Purpose::kLetters), *this);
     const auto on_listen = [this](const ReplyView& reply) {
       listening_ = reply.status == Status::kOk;
@@ -54,8 +55,8 @@ class Lines::Line : private Link::Observer {
     awaited_.push_back({this, on_listen});
   }
 
-  void drop_letter() {
-    if (in_letter_) hang_up(0s);
+  void return_passes() {
+    for (const Word pass : std::exchange(passes_, {})) send(Op::kRecall, bytes_of(pass), nullptr, nullptr);
   }
 
   void send(Op op, ByteView payload, const void* owner, Handler handler) {
@@ -75,7 +76,8 @@ class Lines::Line : private Link::Observer {
 
   // On a thin link, one frame can take longer than the patience.
   void note_part_of_frame(Instant now) {
-    if (!link_ || (awaited_.empty() && !in_letter_) || now < quiet_since_ + kLongestTurn) return;
+    const bool awaits_letter = all_.seat_ && all_.reader_ != nullptr && now >= all_.moved_at_ + kLongestTurn;
+    if (!link_ || (awaited_.empty() && !awaits_letter) || now < quiet_since_ + kLongestTurn) return;
     const uint64_t progress = link_->progress();
     if (std::exchange(progress_, progress).value_or(progress) != progress)
       quiet_since_ = all_.moved_at_ = now;
@@ -94,6 +96,7 @@ class Lines::Line : private Link::Observer {
     return credential_ ? raw(credential_->identity.device) ^ raw(credential_->identity.incarnation) : 0;
   }
   std::optional<uint64_t> enrolled_era() const { return enrolled_era_; }
+  bool heard_of_erasure() const { return heard_of_erasure_; }
   Instant quiet_since() const { return quiet_since_; }
   Status obstacle() const { return obstacle_; }
   bool is_refused() const {
@@ -111,7 +114,8 @@ class Lines::Line : private Link::Observer {
   Greeting greeting() const override { return {.range = endpoint_.range}; }
 
   void on_open(const DeviceInfo& /*device*/) override {
-    if (!link_->features().has(Feature::kLetters)) return on_close(Status::kBadRequest, {});
+    // An earlier device would let a user of its own release report a clear that misses this one's values.
+    if (all_.seat_ && !link_->features().has(Feature::kAskedClears)) return on_close(Status::kBadRequest, {});
     asks_membership_ = may_be_denied_;
     asks_membership_ ? link_->send(Op::kCas, {}, {}) : listen();
   }
@@ -131,14 +135,19 @@ class Lines::Line : private Link::Observer {
   void take_delivery(ByteView payload) {
     if (payload.size() < sizeof(Delivery)) return hang_up(kDialAgainAfter);
     const auto delivery = read_as<Delivery>(payload);
-    if (delivery.part != Delivery::Part::kEnded) in_letter_ = delivery.bytes_to_come > 0;
-    if (delivery.part == Delivery::Part::kNote && all_.on_word_from_) all_.on_word_from_(delivery.from.head);
+    if (delivery.part == Delivery::Part::kPass && payload.size() >= sizeof(Range))
+      passes_.push_back(read_as<Range>(payload.last(sizeof(Range))).expect);
+    if (delivery.part != Delivery::Part::kEnded && all_.on_word_from_) all_.on_word_from_(delivery.from.head);
     if (all_.reader_ != nullptr)
       all_.reader_->on_delivery(device_, delivery, payload.subspan(sizeof delivery));
   }
 
   void take_answer(const ReplyView& reply) {
     if (awaited_.empty()) return hang_up(kDialAgainAfter);
+    if (reply.status == Status::kNotOwner) {
+      heard_of_erasure_ = true;
+      return on_close(Status::kDenied, {});
+    }
     if (std::exchange(asks_membership_, false))
       return reply.status == Status::kMismatch ? on_close(Status::kDenied, {}) : listen();
     const Awaited awaited = std::move(awaited_.front());
@@ -149,7 +158,6 @@ class Lines::Line : private Link::Observer {
     }
     obstacle_ = Status::kOk;
     if (awaited.handler) awaited.handler(reply);
-    if (awaited.owner == this) all_.compared_.clear();
     const bool has_listened = reply.status == Status::kOk || reply.status == Status::kDenied;
     if (awaited.owner == this && has_listened) note_fresh_start();
     // These two are about a letter's receiver.
@@ -164,13 +172,14 @@ class Lines::Line : private Link::Observer {
   }
 
   void hang_up(Duration rest) {
-    dial_at_ = rest == 0s ? Instant() : all_.loop_.now() + rest;
+    dial_at_ = rest == 0s ? Instant() : quiet_since_ + rest;
     if (!link_) return;
     link_->abandon();
     link_.reset();
     awaited_.clear();
     progress_.reset();
-    listening_ = in_letter_ = false;
+    passes_.clear();
+    listening_ = false;
     if (all_.reader_ != nullptr) all_.reader_->on_break(device_);
     if (!credential_) note_fresh_start();
   }
@@ -195,8 +204,9 @@ class Lines::Line : private Link::Observer {
   // If so it asks before it listens, since each denial counts as a rejection.
   bool may_be_denied_ = all_.doubts_membership_;
   bool asks_membership_ = false;
+  bool heard_of_erasure_ = false;  // at its last dial, as a non-member
   bool listening_ = false;
-  bool in_letter_ = false;
+  std::vector<Word> passes_;
 };
 
 Lines::Lines(Worker& worker, std::optional<unsigned> seat, std::function<void(Head)> on_word_from)
@@ -238,8 +248,8 @@ void Lines::begin(Waits waits, bool needs_latest_grant) {
   wait([this] { return prompt().none(); });
 }
 
-void Lines::end() {
-  for (const auto& line : lines_) line->drop_letter();
+void Lines::return_passes() {
+  for (const auto& line : lines_) line->return_passes();
   loop_.flush();
 }
 
@@ -249,17 +259,15 @@ DeviceSet Lines::prompt() const {
   return found;
 }
 
-DeviceSet Lines::prompt_with(Feature feature) const {
-  DeviceSet found;
-  for (const size_t device : members(prompt())) found[device] = lines_[device]->has(feature);
-  return found;
-}
-
 bool Lines::has_lost_any(DeviceSet devices) const {
   return std::ranges::any_of(members(devices), [this](size_t device) { return !lines_[device]->listens(); });
 }
 
+bool Lines::has(size_t device, Feature feature) const { return lines_[device]->has(feature); }
+
 const Layout& Lines::layout(size_t device) const { return lines_[device]->layout(); }
+
+Era Lines::era(size_t device) const { return Era{lines_[device]->era()}; }
 
 uint64_t Lines::pool_bytes() const {
   return grant_.devices.empty()
@@ -269,14 +277,20 @@ uint64_t Lines::pool_bytes() const {
 
 Standing Lines::standing() const {
   Standing standing;
+  bool all_have_heard = true;
   for (const auto& line : lines_) {
     if (const std::optional<uint64_t> era = line->enrolled_era()) standing.enrolled.push_back(Era{*era});
+    standing.holds_up_erasures |= line->enrolled_era() == line->era();
+    all_have_heard &= line->heard_of_erasure() || line->era() == 0;
     if (line->is_refused()) {
       standing.refusing.push_back(Era{line->era()});
     } else if (line->era() != 0 && line->enrolled_era() != line->era()) {
       standing.awaited.push_back(Era{line->era()});
     }
   }
+  // The cure is a hand-over, which would lose the private values on a silent device.
+  standing.holds_up_erasures &= all_have_heard;
+  for (const size_t device : members(prompt())) standing.prompt[era(device)] = device;
   return standing;
 }
 
@@ -288,6 +302,12 @@ std::optional<std::pair<size_t, Range>> Lines::place_of(const PermitRun& run) co
                      Range{Address{block * kBlockBytes + run.offset}, run.length, Word(run.permit.word)});
   }
   return std::nullopt;
+}
+
+PermitRun Lines::run_of(size_t device, const Range& range) const {
+  const uint64_t block = grant_.devices[device].first_block + raw(block_at(range.address));
+  return {
+      {block, range.expect.bits(), lines_[device]->era()}, raw(range.address) % kBlockBytes, range.length};
 }
 
 std::optional<std::string> Lines::refusal() const {
@@ -304,17 +324,28 @@ DeviceSet Lines::refusing() const {
 
 std::string Lines::refusal_by(size_t device) const {
   if (lines_[device]->obstacle() != Status::kDenied)
-    return "the pool's devices have no pool-wide cache: upgrade them";
-  return fmt::format(
-      "head {} is no member of the pool-wide cache: set `share_cache = true` for its [[host]] in the admin "
-      "folder's cluster.toml, and copy that to every device. If they have it, run `tenure health`",
-      raw(head()));
+    return "the pool's devices are too old for this release's pool-wide cache: upgrade them";
+  return fmt::format("head {0} is no member of the pool-wide cache: `tenure host share {0}` makes it one",
+                     raw(head()));
 }
 
-DeviceSet& Lines::compared(NamespaceId space) {
-  constexpr size_t kMostRemembered = 4096;
-  if (compared_.size() > kMostRemembered) compared_.clear();
-  return compared_[space];
+void Lines::count_devices(bool must_be_sure) {
+  constexpr uint64_t kOffset = offsetof(ControlHeader, managers) + ControlHeader::kSplit * sizeof(Setting);
+  if (!must_be_sure && began_ < counted_at_ + kCountLasts) return;
+  counted_at_ = began_;
+  counted_ = 0;
+  const DeviceSet asked = prompt();
+  for (size_t turn = ++counts_; const size_t device : members(asked)) {
+    if (!must_be_sure && turn++ % asked.count() != 0) continue;
+    // Only a member may load the roll, so a host that has ceased to be one finds that out.
+    const std::array ranges{Range{layout(device).header.start + kOffset, sizeof(Setting)},
+                            Range{layout(device).keepers.start, sizeof(KeeperRoll)}};
+    send(device, Op::kLoad, bytes_of_all(ranges), this, [this](const ReplyView& reply) {
+      if (reply.payload.size() != sizeof(Setting) + sizeof(KeeperRoll)) return;
+      counted_ = std::max<size_t>(counted_, read_as<Setting>(reply.payload).value());
+      last_roll_ = read_as<KeeperRoll>(reply.payload.last(sizeof(KeeperRoll)));
+    });
+  }
 }
 
 void Lines::send(size_t device, Op op, ByteView payload, const void* owner, Handler handler) {
@@ -353,8 +384,8 @@ void Lines::wait(const std::function<bool()>& needs_more) {
   }
 }
 
-bool Lines::wait_for_letters(bool needed) {
-  const Instant until = moved_at_ + (needed ? waits_.timeout : patience());
+bool Lines::wait_for_letters() {
+  const Instant until = moved_at_ + patience();
   if (interrupted_ || looked_at_ >= until) return false;
   turn(until);
   return true;

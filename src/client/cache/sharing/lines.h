@@ -1,5 +1,5 @@
-// One box's connections for letters and hints, one to each device, for one thread at a time. They have a loop
-// of their own, so they move only while that thread turns it, and no other thread touches its buffers.
+// One box's connections for notes and hints, one to each device, for one thread at a time. They have a loop
+// of their own, so they move only while that thread turns it. A long letter's bytes take the worker's links.
 #pragma once
 
 #include <deque>
@@ -23,9 +23,11 @@ inline constexpr unsigned kBoxesPerSlot = 8;
 
 // How a box stands with the devices, by their eras.
 struct Standing {
-  std::vector<Era> enrolled;  // the last in which it has listened, of each device
-  std::vector<Era> refusing;  // until an operator mends that
-  std::vector<Era> awaited;   // the rest of those for which it has credentials
+  std::vector<Era> enrolled;       // the last in which it has listened, of each device
+  std::vector<Era> refusing;       // until an operator mends that
+  std::map<Era, size_t> prompt;    // the devices of Lines::prompt
+  std::vector<Era> awaited;        // the rest of those for which it has credentials
+  bool holds_up_erasures = false;  // as a former member's keeper that is still on a roll
 };
 
 class Lines {
@@ -53,8 +55,8 @@ class Lines {
 
   // Catches up with the agent and the devices, and dials where it has no connection.
   void begin(Waits waits, bool needs_latest_grant = false);
-  // Hangs up on letters that nobody will read, and sends what is queued.
-  void end();
+  // Ends the letters whose passes have come, and sends what is queued.
+  void return_passes();
   // For before the first begin(), where nothing says that the host is still a member.
   void doubt_membership() { doubts_membership_ = true; }
   void set_reader(Reader* reader) { reader_ = reader; }
@@ -62,28 +64,27 @@ class Lines {
   Head head() const { return grant_.head; }
   size_t devices() const { return grant_.devices.size(); }  // with those that have been removed
   DeviceSet in_pool() const { return in_pool_; }
-  DeviceSet prompt() const;  // where it listens, and no reply is overdue
-  DeviceSet prompt_with(Feature feature) const;
-  bool has_lost_any(DeviceSet devices) const;  // of its connections to them
+  DeviceSet prompt() const;                        // where it listens, and no reply is overdue
+  bool has_lost_any(DeviceSet devices) const;      // of its connections to them
+  bool has(size_t device, Feature feature) const;  // false unless it listens there
   const Layout& layout(size_t device) const;
+  Era era(size_t device) const;
   uint64_t pool_bytes() const;
   Standing standing() const;
   // The run's device, and its place there. Nothing if it is of an earlier era.
   std::optional<std::pair<size_t, Range>> place_of(const PermitRun& run) const;
+  PermitRun run_of(size_t device, const Range& range) const;  // the reverse
   // Why no device lets it listen, if that takes an operator to mend.
   std::optional<std::string> refusal() const;
   DeviceSet refusing() const;
   std::string refusal_by(size_t device) const;  // REQUIRES: it is refusing
 
-  // The devices whose epochs for that namespace have been compared since the last connection opened.
-  DeviceSet& compared(NamespaceId space);
-  // How many devices the managers have counted. The host's cluster.toml may lack the newest.
-  struct Count {
-    Instant asked_at{};
-    size_t devices = 0;
-  };
-  Count& count() { return count_; }
-  bool lacks_devices() const { return count_.devices > devices(); }
+  // Asks how many devices the managers have counted, since the host's cluster.toml may lack the newest.
+  // Unless it must be sure, it asks one device, and only now and then.
+  void count_devices(bool must_be_sure);
+  // It asks each device in turn, and loads its roll too.
+  const KeeperRoll& last_roll() const { return last_roll_; }
+  bool lacks_devices() const { return counted_ > devices(); }
 
   // The handler runs in a later turn, unless the connection breaks or its `owner` is forgotten first.
   void send(size_t device, Op op, ByteView payload, const void* owner = nullptr, Handler handler = nullptr);
@@ -91,9 +92,12 @@ class Lines {
   // Until every handler has run, or its device has been silent for the patience; or, while `needs_more`, for
   // the timeout.
   void wait(const std::function<bool()>& needs_more = [] { return false; });
-  // One turn. False if the caller is interrupted, or nothing had come for the patience or else the timeout.
-  bool wait_for_letters(bool needed);
+  // One turn. False if the caller is interrupted, or nothing had come for the patience.
+  bool wait_for_letters();
   bool is_interrupted() const { return interrupted_; }
+  Interrupted interrupted() {
+    return [this] { return interrupted_ = interrupted_ || waits_.interrupted(); };
+  }
   net::Loop& loop() { return loop_; }
   Worker& worker() const { return worker_; }
   const Waits& waits() const { return waits_; }
@@ -115,8 +119,10 @@ class Lines {
   DeviceSet in_pool_;
   Instant granted_at_{};
   std::vector<std::unique_ptr<Line>> lines_;  // by device
-  std::map<NamespaceId, DeviceSet> compared_;
-  Count count_;
+  size_t counted_ = 0;
+  size_t counts_ = 0;
+  KeeperRoll last_roll_{};
+  Instant counted_at_{};
   Reader* reader_ = nullptr;
   Waits waits_;
   Instant began_{};

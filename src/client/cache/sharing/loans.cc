@@ -57,26 +57,4 @@ void Loans::note_change(const KeyHash& hash) {
   if (changed_.size() < kMostKept) changed_.push_back(hash);
 }
 
-void Loans::note_epoch(NamespaceId space, ClearEpoch epoch) {
-  const MutexLock lock(mutex_);
-  if (const auto found = epochs_.find(space); found != epochs_.end()) found->second = epoch;
-}
-
-void Loans::forget_epoch_above(NamespaceId space, ClearEpoch epoch) {
-  const MutexLock lock(mutex_);
-  if (const auto found = epochs_.find(space); found != epochs_.end() && found->second > epoch)
-    found->second = {};
-}
-
-void Loans::set_in_use(NamespaceId space, bool is_in_use) {
-  const MutexLock lock(mutex_);
-  epochs_.erase(space);
-  if (is_in_use) epochs_[space] = {};
-}
-
-std::map<NamespaceId, ClearEpoch> Loans::epochs() const {
-  const MutexLock lock(mutex_);
-  return epochs_;
-}
-
 }  // namespace tenure::cache

@@ -22,27 +22,18 @@ class Loans {
   void on_want(std::function<void()> wake);
   std::set<EntryId> wanted() const;
   std::vector<KeyHash> take_changed(size_t most);
-  void note_epoch(NamespaceId space, ClearEpoch epoch);
 
   // For the store, about a value that it has withdrawn. If it `wants` the room, the letters are cut short.
   bool is_lent(EntryId value, bool wants);
   std::vector<EntryId> lent() const;
   // The value has come or gone.
   void note_change(const KeyHash& hash);
-  // The shared namespace has got its first value, or lost its last.
-  void set_in_use(NamespaceId space, bool is_in_use);
-  // A value has come under that one. A higher one may have been read from memory that has since been lost.
-  void forget_epoch_above(NamespaceId space, ClearEpoch epoch);
-
-  // Of the namespaces in use, as last read. 0 where there has been no answer yet.
-  std::map<NamespaceId, ClearEpoch> epochs() const;
 
  private:
   mutable Mutex mutex_;
   std::map<EntryId, uint32_t> counts_ ABSL_GUARDED_BY(mutex_);
   std::set<EntryId> wanted_ ABSL_GUARDED_BY(mutex_);
   std::vector<KeyHash> changed_ ABSL_GUARDED_BY(mutex_);  // whose hints are yet to be checked
-  std::map<NamespaceId, ClearEpoch> epochs_ ABSL_GUARDED_BY(mutex_);
   std::function<void()> wake_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -6,21 +6,27 @@
 
 namespace tenure::cache {
 
-inline constexpr size_t kMostAsked = 256;          // keys in one letter
-inline constexpr uint64_t kOfferBytes = 64 << 20;  // an offer ends with the value that reaches this
+inline constexpr size_t kMostAsked = 256;  // keys in one letter
 
-// For so long after its bequest a keeper says that an erased value may be left. So an erasure that takes less
+// For so long after a parcel a keeper says that an erased value may be left. So an erasure that takes less
 // cannot have passed the heir before the value came, and the holder after it had gone.
-inline constexpr Duration kBequestLingers = 2s;
+inline constexpr Duration kTransitLingers = 2s;
+
+// A clear's "key" is a namespace's id and the number of a slice of the index, which has so many entries. Gets
+// wait for one slice at most. The finding is kThere if the index has reached that slice, and the digest is
+// Index::arrivals.
+inline constexpr uint32_t kClearedAtOnce = 1 << 13;
 
 enum class Errand : uint64_t {
   kFind = 1,
   kTouch,
   kGet,
   kErase,
-  kInherit,     // see OfferTerms
+  kInherit,     // see manifest.h
   kReceipt,     // its answer
   kCheckHints,  // they named the receiver, which lacked these keys. It gets no answer
+  kClear,       // see kClearedAtOnce
+  kReckon,      // the namespace of its ticket is over its limit. It gets no answer
 };
 
 // To a keeper. AskedKeys follow, as a rule.
@@ -38,67 +44,6 @@ struct AskedKey {
   bool takes(uint64_t size) const { return size >= least && size <= most; }
 };
 
-// What an heir may do for a value that finds no free room.
-enum class Resort : uint8_t {
-  kEvict,  // older values
-  kNone,
-  kDemand,   // its fair share of the pool, as a set does
-  kAccount,  // no values follow. The receipt has an Account
-};
-
-// The tickets of a bequest's offers have this in common, unless a keeper of 0.5.0 sends them.
-constexpr uint32_t bequest_of(uint64_t ticket) { return ticket >> 32; }
-
-// In place of an Ask. Heirlooms follow, and then an epoch than which none has a later, or 0. A keeper of
-// 0.5.0 sends no time or epoch, and lets its heirs evict.
-class OfferTerms {
- public:
-  OfferTerms() = default;
-  OfferTerms(Duration elapsed, Resort resort)
-      : bits_(static_cast<uint64_t>(elapsed.count()) << 2 | raw(resort)) {}
-
-  Duration elapsed() const { return Duration(bits_ >> 2); }  // since the holder's machine started
-  Resort resort() const { return static_cast<Resort>(bits_ & 3); }
-
- private:
-  [[maybe_unused]] Errand errand_ = Errand::kInherit;
-  uint64_t bits_ = 0;
-};
-static_assert(sizeof(OfferTerms) == sizeof(Ask));
-
-struct Heirloom {
-  KeyHash hash{};
-  NamespaceId space{};
-  uint64_t size = 0;
-  Duration idle{};  // since its last use
-};
-
-// In place of an Ask. Declines follow, or an Account.
-struct Receipt {
-  Errand errand = Errand::kReceipt;
-  uint64_t index = 0;  // the id of the heir's, or 0. What it took into another has gone with that
-};
-static_assert(sizeof(Receipt) == sizeof(Ask));
-
-// How many of the values that an heir took are no longer there.
-struct Account {
-  uint32_t evicted = 0;
-  uint32_t lost = 0;  // by a fence, or with a device
-};
-
-// An heirloom that was not taken.
-struct Decline {
-  enum Cause : uint16_t {
-    kFailed,  // so it is worth another try
-    kNoRoom,
-    kPoolIsFull,  // so the holder's own blocks may be the room
-    kNotYet,      // a device or a manager is away, and may bring room
-  };
-
-  uint16_t place = 0;  // in the offer
-  Cause cause{};
-};
-
 enum class Finding : uint32_t {
   kAbsent,
   kOutOfReach,  // for now, so the hint is right
@@ -113,7 +58,9 @@ struct AnswerPart {
   Finding finding{};
   uint64_t size = 0;  // this and the digest are of the whole value
   uint64_t digest = 0;
-  uint64_t offset = 0;  // with kThere, a bit for each device through which this part must come
+  // With kThere, a bit for each device through which this part must come. With kOutOfReach, 0 or else one
+  // more than the head to which the value is being given.
+  uint64_t offset = 0;
   uint64_t length = 0;
 };
 

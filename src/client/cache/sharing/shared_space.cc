@@ -4,16 +4,16 @@
 #include "client/cache/parts.h"
 #include "client/cache/reading.h"
 #include "client/cache/sharing/canvass.h"
-#include "client/cache/sharing/epochs.h"
 #include "client/cache/sharing/inquiry.h"
+#include "client/cache/sharing/old_epoch.h"
 #include "client/cache/writing.h"
-#include "client/library/grant_reader.h"
 
 namespace tenure::cache {
 namespace {
 
 constexpr int kMostErasureRounds = 3;
 constexpr int kPatienceInTimeout = 10;
+constexpr Duration kClearAgainAfter = 20ms;
 // A host may just have been made a member. Its lines ask once more in this time.
 constexpr Duration kDevicesFollowEditsWithin = 2200ms;
 
@@ -24,22 +24,9 @@ std::vector<std::string_view> keys_of(std::span<Item> items) {
   return keys;
 }
 
-// So a value may have left between a call's looks.
-bool passes_values_on(HostAccess& host) {
-  const HostAccess::IndexAndWorker view = host.view();
-  return view.index && view.index->header().bequeaths != 0 && !host.interrupted()();
-}
-
-void take_back(std::span<CacheGet> items) {
-  for (CacheGet& item : items) {
-    if (std::exchange(item.loaded, false)) blank(item.parts, item.size.value_or(0));
-    item.size.reset();
-  }
-}
-
 }  // namespace
 
-// Some of a call's keys, under one epoch.
+// Some of a call's keys, under one of their names.
 struct SharedSpace::Batch {
   // Sends for the hints.
   Batch(Lines& borrowed, HostAccess& host, const KeyNames& under, Keys keys, size_t start, Aim aim,
@@ -103,7 +90,7 @@ struct SharedSpace::Batch {
       const uint64_t room = size_of(item.parts);
       sought[at] = {{hashes[at], item.exact ? room : 0, room}, item.parts};
     }
-    inquire(lines, board, hints, errand, sought);
+    holders = inquire(lines, board, hints, errand, sought, view.index && view.index->header().bequeaths != 0);
     return sought;
   }
 
@@ -128,6 +115,7 @@ struct SharedSpace::Batch {
   std::vector<size_t> elsewhere;
   std::vector<KeyHash> hashes;  // this and the hints are of those elsewhere
   Hints hints;
+  std::vector<std::optional<Head>> holders;  // likewise, once they have been asked
 };
 
 SharedSpace::SharedSpace(const CacheOptions& options)
@@ -162,37 +150,40 @@ void SharedSpace::open(HostAccess& host) {
       return !lines.refusal() || host.interrupted()();
     });
     if (const std::optional<std::string> why = lines.refusal()) Error(Failure::kUnavailable, *why).raise();
-    last_epoch_ = Epochs(lines, id_).present().value_or(ClearEpoch{});
+    keep_up(lines, false, [] {});
     host.switchboard().hint_moves().look(lines);  // or the first miss would ask every member
   });
 }
 
-size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Aim aim, const Step& finish,
+void SharedSpace::keep_up(Lines& lines, bool must_be_sure, const std::function<void()>& use) {
+  std::optional<OldEpoch> old;
+  if (!knows_old_epoch_) old.emplace(lines, id_);
+  lines.count_devices(must_be_sure || old);
+  const DeviceSet prompt = lines.prompt();
+  use();
+  lines.wait();
+  // A call can do without some devices, but waits out a stall of all.
+  if (lines.prompt() != prompt) lines.count_devices(true);
+  lines.wait([&] { return lines.prompt().none(); });
+  if (!old) return;
+  const ClearEpoch found = old->spread();
+  for (ClearEpoch known = old_epoch_; known < found && !old_epoch_.compare_exchange_weak(known, found);)
+    continue;
+  if (old->all_agree() && !lines.lacks_devices()) knows_old_epoch_ = true;
+}
+
+size_t SharedSpace::in_batches(HostAccess& host, Keys keys, ClearEpoch epoch, Aim aim, const Step& finish,
                                const Step& meanwhile) {
   size_t done = 0;
   if (keys.empty()) return done;
   with_lines(host, [&](Lines& lines) {
-    // After a clear that failed, a value may lie under an epoch that only one device has.
-    if (aim == Aim::kErase) lines.compared(id_).reset();
-    // Any epoch that a device gives during the call will do for all of it.
-    for (std::optional<ClearEpoch> confirmed;
-         done < keys.size() && lines.prompt().any() && !lines.is_interrupted();) {
-      const ClearEpoch epoch = confirmed.value_or(last_epoch_);
+    while (done < keys.size() && lines.prompt().any() && !lines.is_interrupted()) {
       Batch batch(lines, host, KeyNames(options_, epoch), keys, done, aim, options_.timeout / 2);
-      std::optional<Epochs> epochs;
-      if (!confirmed) {
-        epochs.emplace(lines, id_,
-                       batch.hashes.empty() ? std::nullopt : std::optional(batch.hints.device(0)));
-      }
-      lines.loop().flush();
-      if (meanwhile) meanwhile(batch);
-      if (epochs) confirmed = epochs->present(epoch, aim == Aim::kSet);
-      if (!confirmed) return;
-      if (confirmed != epoch) {
-        last_epoch_ = *confirmed;
-        continue;
-      }
-      lines.wait();
+      keep_up(lines, aim == Aim::kErase, [&] {
+        lines.loop().flush();
+        if (meanwhile) meanwhile(batch);
+      });
+      if (lines.prompt().none()) return;
       finish(batch);
       done += batch.count;
     }
@@ -200,39 +191,62 @@ size_t SharedSpace::in_batches(HostAccess& host, Keys keys, Aim aim, const Step&
   return done;
 }
 
+void SharedSpace::look(const std::function<bool(ClearEpoch)>& misses_any) {
+  if (misses_any({}) && old_epoch_ != ClearEpoch{}) misses_any(old_epoch_);
+}
+
+template <typename Answer, typename Look>
+std::vector<std::optional<Answer>> SharedSpace::look_up(Keys keys, Look look_once) {
+  std::vector<std::optional<Answer>> answers(keys.size());
+  std::vector<std::string_view> missing(keys.begin(), keys.end());
+  look([&](ClearEpoch epoch) {
+    const auto found = look_once(std::exchange(missing, {}), epoch);
+    for (size_t at = 0, next = 0; at < keys.size(); ++at) {
+      if (!answers[at]) answers[at] = found[next++];
+      if (!answers[at]) missing.push_back(keys[at]);
+    }
+    return !missing.empty();
+  });
+  return answers;
+}
+
 void SharedSpace::set(HostAccess& host, std::span<CacheSet> items, const CacheGroup& group) {
   for (CacheSet& item : items) item.stored = false;
-  in_batches(host, keys_of(items), Aim::kSet, [&](Batch& batch) {
-    const DeviceSet unheard = batch.lines.in_pool() & ~batch.lines.prompt();  // so they may lack the epoch
-    set_values(host, options_, batch.names, items.subspan(batch.first, batch.count), group);
+  in_batches(host, keys_of(items), {}, Aim::kSet, [&](Batch& batch) {
+    const std::span<CacheSet> some = items.subspan(batch.first, batch.count);
+    set_values(host, options_, batch.names, some, group);
+    if (old_epoch_ != ClearEpoch{}) erase_old_values(host, options_, KeyNames(options_, old_epoch_), some);
     std::vector<size_t> stored;
     for (size_t at = 0; at < batch.count; ++at) {
-      if (items[batch.first + at].stored) stored.push_back(at);
+      if (some[at].stored) stored.push_back(at);
     }
-    const DeviceSet lacking = unheard | batch.hints.publish(std::move(stored));
+    const DeviceSet lacking = batch.hints.publish(std::move(stored));
     // Not the batch's view, since the set may have found a new keeper.
     if (const auto index = lacking.any() ? host.view().index : nullptr)
       index->header().lacking_hints |= lacking.to_ullong();
-    doubt_other_holders(batch.lines, batch.hints, batch.hashes);
   });
 }
 
 void SharedSpace::get(HostAccess& host, std::span<CacheGet> items) {
-  uint64_t fetched = get_once(host, items);
+  for (CacheGet& item : items) {
+    item.loaded = false;
+    item.size.reset();
+  }
+  uint64_t fetched = 0;
   const auto has_missed = [](const CacheGet& item) { return !item.size; };
-  if (std::ranges::any_of(items, has_missed) && passes_values_on(host)) {
-    std::vector<CacheGet> again;
-    std::ranges::copy_if(items, std::back_inserter(again), has_missed);
-    fetched += get_once(host, again);
-    for (auto next = again.begin(); CacheGet & item : items) {
+  look([&](ClearEpoch epoch) {
+    std::vector<CacheGet> missing;
+    std::ranges::copy_if(items, std::back_inserter(missing), has_missed);
+    fetched += get_once(host, missing, epoch);
+    for (auto next = missing.begin(); CacheGet & item : items) {
       if (has_missed(item)) item = *next++;
     }
-  }
+    return std::ranges::any_of(missing, has_missed);
+  });
   host.count_gets(options_, host.view().index.get(), items, fetched);
 }
 
-uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
-  for (CacheGet& item : items) item.loaded = false;
+uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items, ClearEpoch epoch) {
   const std::vector<std::string_view> keys = keys_of(items);
   const auto has_missed = [&](size_t at) { return !items[at].size; };
   const auto load = [&](Batch& batch, std::span<const OwnValue> values) {
@@ -242,10 +256,7 @@ uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
     }
     load_values(host, batch.view, options_, batch.names, own);
   };
-  const auto load_own = [&](Batch& batch) {
-    take_back(items.subspan(batch.first, batch.count));  // of an attempt under an earlier epoch
-    load(batch, batch.here);
-  };
+  const auto load_own = [&](Batch& batch) { load(batch, batch.here); };
   uint64_t fetched = 0;
   const auto fetch = [&](Batch& batch) {
     std::vector<Sought> found = batch.ask_holders(Errand::kGet, items);
@@ -261,21 +272,17 @@ uint64_t SharedSpace::get_once(HostAccess& host, std::span<CacheGet> items) {
     load(batch, batch.arrivals(fetch(batch)));
     batch.retry_elsewhere(keys, has_missed, fetch);
   };
-  take_back(items.subspan(in_batches(host, keys, Aim::kFind, load_others, load_own)));
+  in_batches(host, keys, epoch, Aim::kFind, load_others, load_own);
   return fetched;
 }
 
 std::vector<std::optional<uint64_t>> SharedSpace::find(HostAccess& host, Keys keys, bool use) {
-  std::vector<std::optional<uint64_t>> sizes = find_once(host, keys, use);
-  if (std::ranges::count(sizes, std::optional<uint64_t>()) == 0 || !passes_values_on(host)) return sizes;
-  for (size_t at = 0; const std::optional<uint64_t> size : find_once(host, keys, use)) {
-    if (size) sizes[at] = size;
-    ++at;
-  }
-  return sizes;
+  return look_up<uint64_t>(keys,
+                           [&](Keys some, ClearEpoch epoch) { return find_once(host, some, epoch, use); });
 }
 
-std::vector<std::optional<uint64_t>> SharedSpace::find_once(HostAccess& host, Keys keys, bool use) {
+std::vector<std::optional<uint64_t>> SharedSpace::find_once(HostAccess& host, Keys keys, ClearEpoch epoch,
+                                                            bool use) {
   std::vector<std::optional<uint64_t>> sizes(keys.size());
   const auto loadable = [&](Batch& batch, std::vector<OwnValue> values) {
     return loadable_among(host, batch.view, batch.lines.patience(), batch.names, keys, std::move(values));
@@ -296,48 +303,40 @@ std::vector<std::optional<uint64_t>> SharedSpace::find_once(HostAccess& host, Ke
     return found;
   };
   const auto finish = [&](Batch& batch) {
-    // The wait for the epoch may have outlasted a stall.
+    // The wait for the hints may have outlasted a stall.
     if (own.size() < batch.here.size() && batch.lines.prompt() == batch.lines.in_pool()) find_own(batch);
     count_as_found(batch, own);
     count_as_found(batch, loadable(batch, batch.arrivals(find_others(batch))));
     const auto has_missed = [&](size_t at) { return !sizes[at]; };
     batch.retry_elsewhere(keys, has_missed, find_others);
   };
-  in_batches(host, keys, Aim::kFind, finish, find_own);
+  in_batches(host, keys, epoch, Aim::kFind, finish, find_own);
   return sizes;
 }
 
+// It takes no hint at its word, since a keeper that starts empty knows nothing of the last one's.
 std::vector<std::optional<unsigned>> SharedSpace::where(HostAccess& host, Keys keys) {
-  std::vector<std::optional<unsigned>> heads(keys.size());
-  Roll roll;
-  const auto finish = [&](Batch& batch) {
-    for (const OwnValue& value : batch.here) heads[value.at] = raw(batch.lines.head());
-    // A key's only hint is taken at its word. Of several, one may name a host that has passed the value on.
-    std::vector<Sought> sought(batch.hashes.size());
-    for (size_t at = 0; at < sought.size(); ++at) {
-      sought[at].asked.hash = batch.hashes[at];
-      const Holders named = batch.hints.other_holders(at);
-      if (named.size() != 1 || !std::ranges::binary_search(roll.others, named[0]) ||
-          batch.board.shuns(named[0]))
-        continue;
-      sought[at].finding = Finding::kThere;
-      heads[batch.elsewhere[at]] = raw(named[0]);
-    }
-    const auto holders = inquire(batch.lines, batch.board, batch.hints, Errand::kFind, sought);
-    for (size_t at = 0; at < sought.size(); ++at) {
-      if (const std::optional<Head> holder = holders[at]) heads[batch.elsewhere[at]] = raw(*holder);
-    }
-  };
-  in_batches(host, keys, Aim::kFind, finish, [&](Batch& batch) { roll = load_roll(batch.lines); });
-  return heads;
+  return look_up<unsigned>(keys, [&](Keys some, ClearEpoch epoch) {
+    std::vector<std::optional<unsigned>> heads(some.size());
+    in_batches(host, some, epoch, Aim::kFind, [&](Batch& batch) {
+      for (const OwnValue& value : batch.here) heads[value.at] = raw(batch.lines.head());
+      batch.ask_holders(Errand::kFind);
+      for (size_t at = 0; at < batch.holders.size(); ++at) {
+        if (const std::optional<Head> holder = batch.holders[at]) heads[batch.elsewhere[at]] = raw(*holder);
+      }
+    });
+    return heads;
+  });
 }
 
 std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys) {
   std::vector<std::optional<bool>> outcomes(keys.size());
-  in_batches(host, keys, Aim::kErase, [&](Batch& batch) {
+  in_batches(host, keys, {}, Aim::kErase, [&](Batch& batch) {
     // A keeper that is being restarted is on the roll only of the devices that have its values.
-    const bool all_agree =
-        (batch.lines.in_pool() & ~batch.lines.compared(id_)).none() && !batch.lines.lacks_devices();
+    const bool knows_all = knows_old_epoch_ && !batch.lines.lacks_devices();
+    std::vector<KeyHash> hashes = batch.hashes;  // and then the keys' old names
+    for (size_t at = 0; at < batch.count && old_epoch_ != ClearEpoch{}; ++at)
+      hashes.push_back(KeyNames(options_, old_epoch_).shared(keys[batch.first + at]).hash);
     std::vector<bool> existed(batch.count);
     // While a slow round goes from host to host, a drain may take the value the other way.
     for (int rounds = 0; rounds < kMostErasureRounds; ++rounds) {
@@ -345,18 +344,23 @@ std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys)
       bool in_transit = false;
       const auto erase_here = [&](const Index& index) {
         in_transit |= index.header().inherits != 0;
-        for (size_t at = 0; at < batch.count; ++at)
-          existed[at] = index.erase({batch.hashes[at], id_}) || existed[at];
+        for (size_t at = 0; at < hashes.size(); ++at) {
+          if (index.erase({hashes[at], id_})) existed[at % batch.count] = true;
+        }
         in_transit |= index.header().bequeaths != 0;
       };
       const bool has_index = host.erase_in(options_, erase_here);
-      const std::vector<Canvassed> found = canvass(batch.lines, batch.board, Errand::kErase, batch.hashes);
+      const std::vector<Canvassed> found = canvass(batch.lines, batch.board, Errand::kErase, hashes);
       // Here again, since a drained host's keeper may be stopped before it is asked.
       if (!has_index || !host.erase_in(options_, erase_here) || in_transit) return;
-      const bool was_quick = Instant::clock::now() < began + kBequestLingers;
+      const bool was_quick = Instant::clock::now() < began + kTransitLingers;
+      std::vector<bool> is_sure(batch.count, knows_all && was_quick);
+      for (size_t at = 0; at < hashes.size(); ++at) {
+        if (!found[at].holders.empty()) existed[at % batch.count] = true;
+        if (!found[at].all_answered) is_sure[at % batch.count] = false;
+      }
       for (size_t at = 0; at < batch.count; ++at) {
-        existed[at] = existed[at] || !found[at].holders.empty();
-        if (all_agree && was_quick && found[at].all_answered) outcomes[batch.first + at] = existed[at];
+        if (is_sure[at]) outcomes[batch.first + at] = existed[at];
       }
       if (was_quick || std::ranges::none_of(found, &Canvassed::all_answered)) return;
     }
@@ -365,20 +369,26 @@ std::vector<std::optional<bool>> SharedSpace::erase(HostAccess& host, Keys keys)
 }
 
 bool SharedSpace::clear(HostAccess& host) {
-  // That only frees the room. Other hosts' values wait for their eviction, where nobody can name them.
-  host.erase_in(options_, [this](const Index& index) { index.clear(id_); });
-  std::optional<ClearEpoch> raised;
-  with_lines(
-      host, [&](Lines& lines) { raised = Epochs(lines, id_).raise(); }, true);
-  if (!raised) return false;
-  last_epoch_ = *raised;
-  // Only the worker's own links are counted, so only their answers show a restore that undoes this.
-  bool is_witnessed = false;
-  poll_until(options_.timeout, 1ms, [&, since = Instant::clock::now()] {
-    is_witnessed = library::GrantReader::survey(*host.view().worker, since).all_read;
-    return is_witnessed || host.interrupted()();
+  bool is_done = false;
+  poll_until(options_.timeout, kClearAgainAfter,
+             [&] { return (is_done = clear_once(host)) || host.interrupted()(); });
+  return is_done;
+}
+
+bool SharedSpace::clear_once(HostAccess& host) {
+  std::optional<uint64_t> arrivals;
+  host.erase_in(options_, [&](const Index& index) {
+    arrivals = index.arrivals();
+    index.clear(id_);
   });
-  return is_witnessed;
+  bool is_done = false;
+  const auto ask_others = [&](Lines& lines) {
+    lines.count_devices(true);
+    is_done = clear_others(lines, host.switchboard(), id_) && !lines.lacks_devices();
+  };
+  with_lines(host, ask_others, true);
+  const auto look_again = [&](const Index& index) { is_done &= arrivals && arrivals == index.arrivals(); };
+  return host.erase_in(options_, look_again) && is_done;
 }
 
 }  // namespace tenure::cache

@@ -83,14 +83,29 @@ TEST_F(Lending, AValueIsFoundOnlyIfEachOfItsDevicesPassesTheAnswerOn) {
   for (const Errand errand : {Errand::kFind, Errand::kTouch}) {
     for (const size_t lost : {0, 1, 2}) {
       Sought key;
-      Answers answers(2 * kBlockBytes);
+      Answers answers(2 * kBlockBytes, TestPasses::run_of);
       answers.expect(7, Head{1}, errand, std::array{&key});
       for (const DraftLetter& letter : answer(errand, shared_name("k"), 0b11).letters) {
         if (letter.device != lost) answers.take(letter.device, {7, 0, {Head{1}}}, bytes_of_all(letter.parts));
       }
-      EXPECT_TRUE(answers.finish().empty());
+      EXPECT_TRUE(answers.finish(TestPasses()).empty());
       EXPECT_EQ(key.finding, lost < device_count ? kOutOfReach : kThere);
     }
+  }
+}
+
+TEST_F(Lending, SmallValuesGoInShortLettersAndLargeOnesTogether) {
+  Bytes note = copy_of(bytes_of(Ask{Errand::kGet, 1}));
+  for (int key = 0; key < 100; ++key) {
+    ASSERT_TRUE(put(shared_name(std::to_string(key)), key % 10 == 0 ? 50'000 : 4096));
+    append(note, bytes_of(AskedKey{shared_name(std::to_string(key)).hash, 0, UINT64_MAX}));
+  }
+  const std::vector<DraftLetter> letters = answer(note).letters;
+  EXPECT_EQ(letters.size(), 5);
+  for (const DraftLetter& letter : letters) {
+    uint64_t bytes = bytes_of_all(letter.parts).size();
+    for (const Range& range : letter.ranges) bytes += range.length;
+    EXPECT_EQ(bytes <= kShortLetterBytes, letter.parts.at(0).size == 4096);
   }
 }
 
@@ -129,13 +144,22 @@ class Asking : public testing::Test {
   }
   void letter(size_t device, const AnswerPart& part, std::string_view bytes,
               Delivery label = {7, 0, {Head{1}}}) {
-    label.bytes_to_come = part.length;
-    answers_.take(device, label, bytes_of(part));
-    label.part = Delivery::Part::kBytes;
-    answers_.take(device, label, bytes_of_all(bytes));
+    take(device, label, Delivery::Part::kBytes, part, bytes_of_all(bytes));
+  }
+  // For the bytes from `address` on of "abcdef".
+  void pass(size_t device, const AnswerPart& part, uint64_t address) {
+    take(device, {7, 0, {Head{1}}}, Delivery::Part::kPass, part,
+         bytes_of(Range{Address{address}, part.length, Word(3)}));
+  }
+  void take(size_t device, Delivery label, Delivery::Part kind, const AnswerPart& part, ByteView enclosed) {
+    label.part = kind;
+    label.enclosed = enclosed.size();
+    Bytes bytes = copy_of(bytes_of(part));
+    append(bytes, enclosed);
+    answers_.take(device, label, bytes);
   }
   std::string outcome() {
-    answers_.finish();
+    answers_.finish(TestPasses{"abcdef"});
     std::ranges::replace(buffer_, '\0', '0');
     return (key_.finding == kEnclosed ? "hit " : "miss ") + buffer_;
   }
@@ -143,7 +167,7 @@ class Asking : public testing::Test {
   std::string buffer_ = "........";
   std::span<std::byte> room_ = std::as_writable_bytes(std::span(buffer_));
   Sought key_{{.most = 8}, {&room_, 1}};
-  Answers answers_{1 << 20};
+  Answers answers_{1 << 20, TestPasses::run_of};
 };
 
 TEST_F(Asking, AValueComesThroughSeveralDevicesInAnyOrder) {
@@ -166,9 +190,30 @@ TEST_F(Asking, WrongBytesAreZeroed) {
 }
 
 TEST_F(Asking, ALetterThatIsCutShortMissesAtOnce) {
-  letter(0, part(0, 6), "abc");
-  answers_.take(0, {7, 0, {Head{1}}, Delivery::Part::kCutShort}, {});
+  letter(0, part(0, 3), "abc");
+  take(1, {7, 0, {Head{1}}}, Delivery::Part::kCutShort, part(3, 3), {});
   EXPECT_TRUE(answers_.are_complete());
+  EXPECT_EQ(outcome(), "miss 000000..");
+  EXPECT_TRUE(key_.was_cut);
+}
+
+TEST_F(Asking, AValueComesPartlyByPasses) {
+  pass(0, part(4, 2), 4);
+  letter(1, part(1, 3), "bcd");
+  pass(2, part(0, 1), 0);
+  EXPECT_EQ(outcome(), "hit abcdef..");
+}
+
+TEST_F(Asking, APassThatHasEndedLeavesZerosAndIsWorthAnotherAsk) {
+  pass(0, part(0, 3), 0);
+  pass(1, part(3, 3), 100);
+  EXPECT_EQ(outcome(), "miss 000000..");
+  EXPECT_TRUE(key_.was_cut);
+}
+
+TEST_F(Asking, PartsThatOverlapAreRefused) {
+  pass(0, part(0, 3), 0);
+  pass(1, part(2, 3), 3);
   EXPECT_EQ(outcome(), "miss 000000..");
 }
 

@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kShunFor = 1s;
 constexpr Duration kIdleFor = 30s;
-constexpr size_t kSpareSeats = 3;
 
 }  // namespace
 
@@ -48,24 +47,8 @@ void Switchboard::leave_seat(size_t seat) {
 
 Switchboard::Borrowed Switchboard::borrow(Worker& worker, const Interrupted& interrupted) {
   const std::optional<size_t> taken = take_seat(interrupted);
-  return taken ? sit(worker, *taken) : Borrowed();
-}
-
-Switchboard::Borrowed Switchboard::borrow_spare(Worker& worker) {
-  size_t seat = kBoxesPerSlot - kSpareSeats;
-  {
-    const MutexLock lock(mutex_);
-    while (seat < seats_.size() && std::exchange(seats_[seat].taken, true)) ++seat;
-  }
-  return seat < kBoxesPerSlot ? sit(worker, seat) : Borrowed();
-}
-
-size_t Switchboard::spare_seats() {
-  const MutexLock lock(mutex_);
-  return std::ranges::count(std::span(seats_).last(kSpareSeats), false, &Seat::taken);
-}
-
-Switchboard::Borrowed Switchboard::sit(Worker& worker, size_t seat) {
+  if (!taken) return nullptr;
+  const size_t seat = *taken;
   absl::Cleanup undo = [&] { leave_seat(seat); };
   const MutexLock lock(mutex_);
   std::unique_ptr<Lines>& lines = seats_[seat].lines;
@@ -76,7 +59,7 @@ Switchboard::Borrowed Switchboard::sit(Worker& worker, size_t seat) {
 
 void Switchboard::GiveBack::operator()(Lines* lines) const {
   if (!board->process_.is_this()) return;  // a callback has forked
-  lines->end();
+  lines->return_passes();
   board->leave_seat(seat);
 }
 

@@ -21,10 +21,6 @@ class Switchboard {
 
   // Waits its turn while other calls have them all. Null if it is interrupted. Throws std::system_error.
   Borrowed borrow(Worker& worker, const Interrupted& interrupted);
-  // For a call that has lines already. It takes only the seats that other calls need last. Null if none is
-  // free.
-  Borrowed borrow_spare(Worker& worker);
-  size_t spare_seats();  // that are free for now
   // Closes the lines that only a past burst of calls needed.
   void close_idle();
 
@@ -56,7 +52,6 @@ class Switchboard {
   std::map<Head, Shunned> shunned_ ABSL_GUARDED_BY(mutex_);
 
   std::optional<size_t> take_seat(const Interrupted& interrupted);
-  Borrowed sit(Worker& worker, size_t seat);
   void leave_seat(size_t seat);
   void pardon(Head holder);
 };

@@ -3,9 +3,33 @@
 
 #include "client/cache/names.h"
 #include "client/cache/sharing/answer_writer.h"
+#include "client/cache/sharing/answers.h"
 #include "client/cache/testing.h"
 
 namespace tenure::cache {
+
+// Stands in for the devices, whose every block has these bytes. A pass for others has ended.
+struct TestPasses {
+  static PermitRun run_of(size_t device, const Range& range) {
+    return {{0, range.expect.bits(), device + 1}, raw(range.address), range.length};
+  }
+
+  void operator()(std::span<Answers::Load> loads) const {
+    for (Answers::Load& load : loads) {
+      for (uint64_t position = 0; const auto& [permit, offset, length] : load.location->runs) {
+        auto* const room = load.parts[0].subspan(std::exchange(position, position + length), length).data();
+        if (permit == Permit() || load.outcome != Moved::kWhole) continue;
+        if (offset > block.size() || length > block.size() - offset) {
+          load.outcome = Moved::kRejected;
+        } else {
+          std::memcpy(room, block.data() + offset, length);
+        }
+      }
+    }
+  }
+
+  std::string block;
+};
 
 struct TestHolder : TestCache {
   static HashedKey shared_name(std::string_view key) {

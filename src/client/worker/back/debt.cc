@@ -20,12 +20,10 @@ Dues Debt::take_dues(BlockCount idle) {
   const bool pays_itself = owes_since_ && now < std::min(evicted_at_, *owes_since_) + kLookInterval;
   if (!share_.figures() || pays_itself) return {};
   Dues dues{beyond(share_.excess(), idle)};
-  const size_t place = raw(share_.latest()->place);
-  const bool gathers = share_.latest()->free[place] < share_.latest()->leave &&
-                       DeviceSet(share_.latest()->counted).count() > 1;
-  if (const BlockCount there = gathers ? beyond(router_.held(place), idle) : 0; there > 0) {
+  const std::optional<size_t> place = share_.placement().gathers_on();
+  if (const BlockCount there = place ? beyond(router_.held(*place), idle) : 0; there > 0) {
     // A listener frees at once, and the figures lag, so it is asked for half at a time.
-    const BlockCount to_move = (share_.to_move(place) + 1) / 2;
+    const BlockCount to_move = (share_.to_move(*place) + 1) / 2;
     dues = {std::min(there, dues.blocks > 0 ? dues.blocks : to_move), place, dues.blocks == 0};
   }
   ask_again_at_ = now + kAskAgain;

@@ -20,8 +20,8 @@ TEST(FairShare, FiguresMayLapseInTheMiddleOfAQuestion) {
   const Demand demand(router, [] {});
   FairShare share(router, demand);
   for (Duration left = 0ns; left < 10ns; ++left) {
-    share.follow({.shares = {7}}, pool.time + 1s);
-    pool.time = share.until() - left;
+    share.follow({.shares = {7}}, pool.time);
+    pool.time = share.figures_at() + kFiguresLast - left;
     EXPECT_EQ(share.allowance(1), left > 2ns ? 7 : FairShare::kNoLimit);
   }
 }

@@ -6,11 +6,15 @@ namespace tenure::worker {
 
 Task<Entries> run_in_own_place(DeviceSession& session, BlockCount blocks) {
   const Layout& layout = session.layout();
-  const Reply header = co_await session.claims().load(clearing_at(layout), sizeof(Clearing));
-  const Clearing place = header.ok() ? read_as<Clearing>(header.payload) : Clearing();
+  const std::array ranges = clearing_ranges(layout);
+  const Reply reply = co_await session.claims().load(ranges);
   const Identity& me = session.identity();
-  if (!place.stands_at(header.now) || place.party != Clearing::party_of(me.head, me.slot))
-    co_return Entries();
+  const std::vector<Clearing> all = read_all<Clearing>(reply.payload);
+  const auto own = std::ranges::find_if(all, [&](Clearing each) {
+    return each.stands_at(reply.now) && each.party == Clearing::party_of(me.head, me.slot);
+  });
+  if (own == all.end()) co_return Entries();
+  const Clearing place = *own;
 
   const Reply table = co_await session.claims().load(layout.table.at(raw(place.first())),
                                                      place.blocks_within(layout) * sizeof(Word));

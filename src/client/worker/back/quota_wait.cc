@@ -104,7 +104,6 @@ void QuotaWait::ask(BlockCount blocks) {
 }
 
 Task<bool> QuotaWait::await(Want want) {
-  if (router_.serving().count() == 1) co_return false;
   Runtime& runtime = router_.runtime();
   const Instant end = runtime.now() + kQuotaPatience;
   const BlockCount at_stake = std::max(want.blocks, beyond(held_when_refused_, router_.held()));

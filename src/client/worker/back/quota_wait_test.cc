@@ -49,6 +49,24 @@ void split_a_quota_of_ten(control::TestPool& pool) {
   }
 }
 
+TEST(QuotaWait, AFirstClaimWaitsUntilAManagerHasOpenedALoneDevicesNewMemory) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 1, 1000));
+  split_a_quota_of_ten(pool);
+  const Address allotment = pool.rigs[0].layout.policy.at(0) + offsetof(PolicyRecord, allotment);
+  const Allotment open = Allotment().changed_to(5);
+  const Allotment closed = open.changed_to(0);
+  ASSERT_EQ(pool.rigs[0].manager.swap(allotment, open.bits(), closed.bits()), Status::kOk);
+
+  std::string answer;
+  core.claim({1}, 10s, [&](Result<Handle> claim) { answer = claim.ok() ? "granted" : claim.error().what(); });
+  pool.pass(200ms);
+  ASSERT_EQ(pool.rigs[0].manager.swap(allotment, closed.bits(), closed.changed_to(10).bits()), Status::kOk);
+  pool.pass(100ms);
+  EXPECT_EQ(answer, "granted");
+}
+
 TEST(QuotaWait, ADeviceThatFallsSilentAsItIsAskedToConfirmDelaysNoRefusalByASecond) {
   control::TestPool pool;
   WorkerCore core(pool);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "client/worker/testing.h"
 #include "core/protocol/sweep.h"
@@ -39,7 +40,7 @@ class Path : public control::TestPool {
   unsigned spare_cores() override { return cores; }
   std::unique_ptr<Link> dial(const Endpoint&, const Credential& credential,
                              Link::Observer& observer) override {
-    const device::Hail hail{observer.greeting(), clock(), features};
+    const device::Hail hail{observer.greeting(), clock()};
     Wire& wire = wires.emplace_back(
         Wire{&observer, hail.greeting.stripe, credential.identity.purpose == Purpose::kBulk});
     timers_.push_back(after(round_trip, [this, &wire, hail, who = credential.identity] {
@@ -59,11 +60,17 @@ class Path : public control::TestPool {
         wires, [number](const Wire& wire) { return wire.observer && wire.is_bulk && wire.stripe == number; });
     return found == wires.end() ? nullptr : &*found;
   }
+  Wire* claims() {
+    const auto found =
+        std::ranges::find_if(wires, [](const Wire& wire) { return wire.observer && !wire.is_bulk; });
+    return found == wires.end() ? nullptr : &*found;
+  }
   static void cut(Wire& wire) {
     if (wire.observer != nullptr) wire.observer->on_close(Status::kBroken, {});
   }
   void let_go(bool of_closed_links_too = true) {
     held.reset();
+    holds_claims = false;
     for (size_t index = 0; index < wires.size(); ++index) {  // NOLINT(modernize-loop-convert)
       if (of_closed_links_too || wires[index].observer != nullptr) deliver(wires[index]);
     }
@@ -74,6 +81,8 @@ class Path : public control::TestPool {
   Duration per_kib{};
   bool claims_overtake = false;  // as they do when the device is the limit, and not the network
   std::optional<size_t> held;    // that stripe's requests stay in the network
+  bool holds_claims = false;     // likewise
+  Features offered = kOwnFeatures;
   std::deque<Wire> wires;
   size_t replaced = 0;
 
@@ -106,7 +115,7 @@ class Path : public control::TestPool {
         if (request.loan.lender == lender) request.end_loan();
       }
     }
-    Features features() const override { return path_.features; }
+    Features features() const override { return path_.offered; }
     uint64_t progress() const override { return 0; }
     bool is_in_line() const override { return path_.now() < path_.free_at_; }
 
@@ -116,7 +125,7 @@ class Path : public control::TestPool {
   };
 
   void deliver(Wire& wire) {
-    while (wire.arrived > 0 && !(wire.is_bulk && held == wire.stripe)) {
+    while (wire.arrived > 0 && !(wire.is_bulk ? held == wire.stripe : holds_claims)) {
       --wire.arrived;
       Request request = std::move(wire.requests.front());
       wire.requests.pop_front();
@@ -248,17 +257,11 @@ TEST_F(Bulk, OnlyAnAccessAfterALullWaitsToBeBookedAndOnlyIfTheDeviceTakesBooking
   const auto round_trips = [this] {
     return finish(access(0, Source(value).first(kMiB), 1s)).took / path.round_trip;
   };
-  read(0, 8);
+  read(0, 8 << 10);  // which opens the trunk
   EXPECT_EQ(round_trips(), 2);
   for (int call = 0; call < 20; ++call) EXPECT_EQ(round_trips(), 1);
   path.pass(1s);
   EXPECT_EQ(round_trips(), 2);
-
-  path.features = kOwnFeatures.without(Feature::kBookings);
-  Path::cut(*path.stripe(0));
-  read(0, 8);
-  path.pass(1s);
-  EXPECT_EQ(round_trips(), 1);
 }
 
 TEST_F(Bulk, AnAccessGoesThoughItsBookingIsLostWithItsLink) {
@@ -348,6 +351,184 @@ TEST_F(Bulk, TheWindowFillsAPathWithALongDelay) {
   EXPECT_LT(finish(calls.back()).took, 256 * 1024 * path.per_kib * 5 / 4);
 }
 
+class Light : public Bulk {
+ protected:
+  static constexpr uint64_t kSmall = 4 << 10;
+
+  std::string write(uint64_t size, Duration timeout = 10s) {
+    return finish(access(0, Source(value).first(size), timeout)).outcome;
+  }
+  bool is_on_trunk() const { return channel().links().is_on_trunk(); }
+  // How many small accesses it takes to leave the trunk.
+  int streak() {
+    int count = 0;
+    for (; is_on_trunk() && count < 5000; ++count, path.pass(4 * path.round_trip)) read(0, 8);
+    return count;
+  }
+};
+
+TEST_F(Light, AccessesTakeOneRoundTripOnTheClaimsLinkAndOpenNoOther) {
+  for (int call = 0; call < 100; ++call) {
+    const Call& write = finish(access(kSmall, Source(value).first(kSmall)));
+    EXPECT_EQ(write.outcome, "ok");
+    EXPECT_EQ(write.took, path.round_trip);
+  }
+  EXPECT_TRUE(std::ranges::equal(read(kSmall, kSmall), std::span(value).first(kSmall)));
+  EXPECT_EQ(path.wires.size(), 1);
+}
+
+TEST_F(Light, OnASlowPathOneDoesNotWaitForThePacketInFlight) {
+  path.round_trip = 4ms;
+  const std::array parts{Source(value).first(8), Source(value).last(8)};
+  for (int call = 0; call < 50; ++call, path.pass(1ms))
+    access(0, call % 2 == 0 ? Buffer(parts[0]) : Buffer(std::span<const Source>(parts)));
+  finish(calls.back());
+  for (const Call& call : calls) EXPECT_EQ(call.took, path.round_trip);
+}
+
+TEST_F(Light, ALargerOneOrALongBurstTakesTheTrunkUntilAStreakThatDoublesEachTime) {
+  EXPECT_EQ(write(kSmall + 1), "ok");
+  EXPECT_EQ(streak(), 8);
+  path.holds_claims = true;
+  for (int call = 0; call < 100; ++call) access(0, Source(value).first(kSmall));
+  EXPECT_LE(path.claims()->requests.size(), 8);
+  path.let_go();
+  finish(calls.back());
+  EXPECT_EQ(count("ok"), calls.size());
+  write(kMiB);
+  EXPECT_EQ(streak(), 16);
+}
+
+TEST_F(Light, NoneTakesTheClaimsLinkOfADeviceThatWouldPackItsData) {
+  path.offered = kOwnFeatures.without(Feature::kSmallAccesses);
+  Path::cut(*path.claims());
+  read(0, 64);
+  EXPECT_GE(path.stripe(0)->bytes, 64);
+  EXPECT_EQ(streak(), 5000);
+}
+
+TEST_F(Light, AWriteThatTimedOutLandsBeforeALargeOneOrNever) {
+  for (const bool breaks : {false, true}) {
+    streak();
+    path.holds_claims = true;
+    EXPECT_EQ(write(64, 10ms), "failed");
+    if (breaks) Path::cut(*path.claims());
+    value = new_value(value.size());
+    const Call& large = access(0, Source(value));
+    path.pass(100ms);
+    EXPECT_EQ(large.outcome, "");
+    path.let_go(false);
+    EXPECT_EQ(finish(large).outcome, "ok");
+    path.let_go();
+    EXPECT_TRUE(read(0, value.size()) == value);
+  }
+}
+
+TEST_F(Light, AReleaseWaitsForAWriteThatMayStillLand) {
+  path.holds_claims = true;
+  write(64, 10ms);
+  bool released = false;
+  core.release(claim, 10s, [&released](Result<bool> result) { released = result.value(); });
+  EXPECT_EQ(std::ranges::count(path.claims()->requests, Op::kCas, &Path::Request::op), 0);
+  Path::cut(*path.claims());
+  path.let_go(false);
+  path.pass(100ms);
+  EXPECT_TRUE(released);
+  path.let_go();
+  EXPECT_GE(path.replaced, 1);
+}
+
+// A device that is put back while it runs keeps each link that has been idle since.
+TEST_F(Light, AMoveTouchesTheNewLinkAfterTheLastStoreAndThenTheOldOneAgain) {
+  path.holds_claims = true;
+  access(0, Source(value).first(8));
+  const Call& large = access(kMiB, Source(value).first(2 * kSmall));
+  path.pass(1ms);
+  EXPECT_TRUE(path.stripe(0)->requests.empty());
+  EXPECT_EQ(path.stripe(0)->bytes, 0);
+  path.let_go();
+  path.held = 0;
+  path.pass(1ms);
+  path.let_go();
+  path.holds_claims = true;
+  path.pass(1ms);
+  EXPECT_EQ(channel().changes_sent(), 1);
+  path.let_go();
+  EXPECT_EQ(finish(large).outcome, "ok");
+}
+
+// Each has a link of its own, so neither would ever meet the other's counts.
+TEST_F(Light, OfTwoCopiesOneCannotWriteOnTheTrunkWhileTheOtherStaysOnTheClaimsLink) {
+  path.held = 0;
+  const Call& large = access(0, Source(value));
+  path.pass(10ms);
+  Channel& claims = claim->tenancy->session.claims();
+  Greeting twins = path.claims()->observer->greeting();
+  twins.last.requests = claims.requests_sent();
+  device::Device& device = *path.rigs[0].device;
+  const device::Admission admission =
+      device.admit({}, claims.identity(), path.clock(), {twins, path.clock()});
+  const device::Client twin{&device, admission.session, {}, path.clock()};
+  ASSERT_EQ(twin.send(Op::kLoad, bytes_of(Range{path.rigs[0].layout.header.start, 8})).status(), Status::kOk);
+  path.let_go();
+  EXPECT_EQ(finish(large).outcome, "copied");
+  EXPECT_EQ(channel().changes_sent(), 0);
+}
+
+TEST_F(Light, AWriteFreesNoBlockThatCouldBeRenewed) {
+  Outbox& outbox = claim->tenancy->outbox;
+  claim_blocks(core, {4}, 1s, [&outbox](Result<WonBlocks> won) { outbox.hold(won.value().entries); });
+  while (outbox.held().empty()) path.pass(100us);
+  write(64);
+  EXPECT_EQ(outbox.held().size(), 4);
+}
+
+TEST_F(Light, AStreamOfWritesDoesNotMakeTheDeviceSeemLate) {
+  for (int call = 0; call < 5000; ++call, path.pass(20us)) {
+    access(0, Source(value).first(512));
+    ASSERT_FALSE(claim->tenancy->session.late());
+  }
+  EXPECT_FALSE(is_on_trunk());
+}
+
+// The parameter is the seed.
+class LightUnderFaults : public Light, public testing::WithParamInterface<unsigned> {};
+INSTANTIATE_TEST_SUITE_P(, LightUnderFaults, testing::Range(0U, 16U));
+
+// Each write begins with its number. One that has failed may or may not land, but only before the next
+// access.
+TEST_P(LightUnderFaults, AReadShowsTheLatestWriteOrOneThatFailedSince) {
+  std::mt19937 random(GetParam());
+  std::set<uint64_t> possible{0};
+  // The move to the trunk comes when it is hardest.
+  const auto size = [&] { return !is_on_trunk() && possible.size() > 1 && random() % 2 == 0 ? 8 << 10 : 8; };
+  unsigned moves = 0;
+  for (uint64_t number = 1; number < 1500; ++number) {
+    const bool was_on_trunk = is_on_trunk();
+    const bool writes = random() % 2 == 0;
+    std::ranges::copy(bytes_of(number), value.begin());
+    const Target bytes = Target(value).first(size());
+    const Call& call = access(0, writes ? Buffer(Source(bytes)) : Buffer(bytes), 5ms);
+    path.pass(random() % 4 * path.round_trip);
+    const auto fault = random() % 40;
+    if (fault < 2) path.holds_claims = true;
+    if (fault == 2 || fault == 3) path.held = 0;
+    Path::Wire* const victim = fault < 2 || fault == 4 ? path.claims() : path.stripe(0);
+    if (fault < 6 && fault != 0 && fault != 2 && victim != nullptr) Path::cut(*victim);
+    if (fault > 15) path.let_go(/*of_closed_links_too=*/fault > 35);
+    const bool ok = finish(call).outcome == "ok";
+    const auto seen = read_as<uint64_t>(value);
+    if (ok && !writes) {
+      ASSERT_TRUE(possible.contains(seen)) << number << " read " << seen;
+    }
+    if (ok) possible.clear();
+    if (ok || writes) possible.insert(seen);
+    moves += static_cast<unsigned>(is_on_trunk() != was_on_trunk);
+  }
+  EXPECT_GE(moves, 4);
+  EXPECT_GT(path.replaced, 0);
+}
+
 class Striped : public Bulk {
  protected:
   void SetUp() override {
@@ -404,13 +585,6 @@ TEST_F(Striped, TheyGoUnusedWithNoCoreToSpareAndCloseWhenIdleAndOpenAgain) {
   EXPECT_EQ(channel().links().trunk().links_opened(), 1);
   Path::cut(*path.stripe(0));
   EXPECT_TRUE(read(0, value.size()) == value);
-}
-
-TEST_F(Bulk, ADeviceThatKnowsNoStripesIsOfferedNone) {
-  path.cores = 3;
-  path.features = kOwnFeatures.without(Feature::kStripes);
-  EXPECT_EQ(finish(access(0, Source(value))).outcome, "ok");
-  EXPECT_EQ(path.stripe(1), nullptr);
 }
 
 TEST_F(Striped, AccessesToTheSameBytesKeepTheirOrder) {

@@ -1,7 +1,5 @@
 #include "client/worker/bulk/stripes.h"
 
-#include "core/protocol/layout.h"
-
 namespace tenure::worker {
 namespace {
 
@@ -13,10 +11,14 @@ constexpr unsigned kMostIdleLooks = 10;
 
 }  // namespace
 
-Stripes::Stripes(Runtime& runtime, const Endpoint& endpoint, const Credential& credential,
-                 Runtime::Callback on_ready)
-    : trunk_(runtime, endpoint, credential.for_purpose(Purpose::kBulk), kPatience),
-      on_ready_(std::move(on_ready)) {
+Stripes::Stripes(offers::TableSession& session, Runtime::Callback on_ready, Channel::Handler on_obstacle)
+    : anything_(session.anything()),
+      claims_(session.claims()),
+      trunk_(session.runtime(), claims_.endpoint(), session.credential().for_purpose(Purpose::kBulk),
+             kPatience),
+      on_ready_(std::move(on_ready)),
+      on_obstacle_(std::move(on_obstacle)) {
+  claims_.pair_with(trunk_);
   trunk_.on_opening(on_ready_);
   trunk_.on_break([this] {
     for (const Stripe& stripe : others_) {
@@ -26,8 +28,41 @@ Stripes::Stripes(Runtime& runtime, const Endpoint& endpoint, const Credential& c
   });
 }
 
+// With no move under way, the step only opens the claims' link, to learn what the device allows there.
+void Stripes::make_way(bool is_light) {
+  if (stepping_) return;
+  if (steps_left_ == 0 && (!is_light || claims_.is_open())) {
+    steps_left_ = kSteps;
+    trunk_.connect();
+  }
+  step();
+}
+
+void Stripes::leave_trunk() {
+  if (!is_on_trunk() || steps_left_ > 0 || !trunk_.features().has(Feature::kSmallAccesses)) return;
+  steps_left_ = kSteps;
+  step();
+}
+
+void Stripes::step() {
+  stepping_ = true;
+  probe(steps_left_ == 2 ? other() : *first_, [this](const ReplyView& reply) {
+    stepping_ = false;
+    if (reply.status != Status::kOk) return on_obstacle_(reply);
+    if (steps_left_ == 1) first_ = &other();
+    steps_left_ -= std::min(steps_left_, 1U);
+    steps_left_ > 0 ? step() : on_ready_();
+  });
+}
+
+void Stripes::shut(Status status, FenceCause cause) {
+  first_ = &trunk_;
+  steps_left_ = 0;
+  trunk_.shut(status, cause);
+}
+
 size_t Stripes::want(size_t count) {
-  if (!trunk_.is_open() || !trunk_.features().has(Feature::kStripes)) return 0;
+  if (!trunk_.is_open()) return 0;
   const std::span wanted = std::span(others_).first(std::min(count, others_.size()));
   for (Stripe& stripe : wanted) {
     if (stripe.state == State::kClosed && trunk_.runtime().now() >= refused_until_) open(stripe);
@@ -62,8 +97,7 @@ void Stripes::open(Stripe& stripe) {
 }
 
 void Stripes::probe(Channel& channel, Channel::Handler handler) {
-  const Range anything{Layout(trunk_.device().blocks).header.start, sizeof(uint64_t)};
-  channel.send(Op::kLoad, bytes_of(anything), {}, std::move(handler));
+  channel.carry(Op::kLoad, bytes_of(anything_), {}, std::move(handler));
 }
 
 void Stripes::look_for_idle() {

@@ -596,6 +596,39 @@ TEST(Take, MayStillGrowAfterARenewalWhoseBlocksAreGoneHasSearchedADrainingDevice
   EXPECT_GE(cache.core.claimer().growth(1), Cache::kBlocks / 2);
 }
 
+// Returns how far the worker then thinks that it may grow.
+int64_t growth_after_a_refused_refill(Cache& cache, BlockCount blocks, std::optional<size_t> renews_on) {
+  const Instant now = cache.pool.now();
+  std::optional<bool> granted;
+  cache.core.claimer().order({.blocks = blocks,
+                              .began = now,
+                              .deadline = now + 1s,
+                              .customer = Customer::kStock,
+                              .renews_on = renews_on},
+                             [&granted](const Result<Handle>& batch) { granted = batch.ok(); });
+  while (!granted) cache.pool.pass(100us);
+  EXPECT_EQ(granted, false);
+  return cache.core.claimer().growth(1);
+}
+
+TEST(Take, MayStillGrowUnderAQuotaAfterARenewalHasSearchedADrainingDevice) {
+  Cache cache(2);
+  cache.set_quota(200);
+  const Task<> managing = cache.manage();
+  cache.pool.pass(2s);
+  cache.drain(0);
+  EXPECT_EQ(growth_after_a_refused_refill(cache, 4, 0), 400);
+}
+
+TEST(Take, MayStillGrowIfItsRefillFitsTheQuotaButNoPartUnlessNoManagerCouldMoveThose) {
+  Cache cache(2);
+  cache.set_quota(100);
+  EXPECT_GE(growth_after_a_refused_refill(cache, 150, std::nullopt), 150);
+  cache.core.room().survey().refresh(cache.core.router().live(), cache.pool.now());
+  cache.pool.pass(10ms);
+  EXPECT_LE(growth_after_a_refused_refill(cache, 150, std::nullopt), 100);
+}
+
 TEST(Insert, EndsOneVictimOnADeviceWhoseDrainTheFiguresDoNotYetShow) {
   Cache cache(2);
   for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);

@@ -4,7 +4,7 @@ namespace tenure::worker {
 namespace {
 
 constexpr size_t kAlwaysAtOnce = 16;
-constexpr BlockCount kPartAtOnce = 32;  // of the worker's blocks, or of its share
+constexpr BlockCount kPartAtOnce = 24;  // of the worker's blocks
 constexpr Duration kLongestTurn = 1s;   // an `evict` may never return
 constexpr Duration kLookAgain = 25ms;   // for turns that have ended unannounced
 constexpr Status kNoObstacle = Status::kBroken;
@@ -20,7 +20,7 @@ Cancel Turns::await(Want want, Duration timeout, Done<Turn> done) {
   const Instant now = runtime_.now();
   call->limit(runtime_, now + timeout, kNoObstacle);
   if (line_.empty()) next_serving_ = runtime_.after(kLookAgain, [this] { serve_line(); });
-  line_.push_back({std::move(want), now + timeout / 2, call});
+  line_.push_back({std::move(want), now, call});
   return call;
 }
 
@@ -40,8 +40,7 @@ bool Turns::has_room() {
     if (!oldest.want.insert.expired() && runtime_.now() < oldest.until) break;
     strike(oldest);
   }
-  return inserts_ < kAlwaysAtOnce ||
-         blocks_ < std::max(share_.held(), share_.limit().value_or(0)) / kPartAtOnce;
+  return inserts_ < kAlwaysAtOnce || blocks_ < share_.held() / kPartAtOnce;
 }
 
 Turns::Turn Turns::give(Want want) {
@@ -56,11 +55,11 @@ void Turns::strike(Given& given) {
   blocks_ -= std::exchange(given.want, {}).blocks;
 }
 
-// Once the oldest has waited half its time the newest goes first, or each would end its victims just before
-// its deadline.
+// In a backlog, every other turn goes to the newest, or none would be served in time.
 void Turns::serve_line() {
   while (!line_.empty() && (line_.front().call->answered() || has_room())) {
-    const bool oldest = line_.front().call->answered() || runtime_.now() < line_.front().half_time;
+    from_back_ = !from_back_ && runtime_.now() > line_.front().since + kLookAgain;
+    const bool oldest = line_.front().call->answered() || !from_back_;
     Waiter next = std::move(oldest ? line_.front() : line_.back());
     oldest ? line_.pop_front() : line_.pop_back();
     if (!next.call->answered()) next.call->answer(give(std::move(next.want)));

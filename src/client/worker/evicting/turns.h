@@ -32,7 +32,7 @@ class Turns {
   };
   struct Waiter {
     Want want;
-    Instant half_time;
+    Instant since;
     std::shared_ptr<OpenCall<Turn>> call;
   };
 
@@ -48,6 +48,7 @@ class Turns {
   size_t inserts_ = 0;  // that have not ended
   BlockCount blocks_ = 0;
   std::deque<Waiter> line_;
+  bool from_back_ = false;  // the last waiter came
   Runtime::Timer next_serving_;
 };
 

@@ -105,6 +105,7 @@ Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Du
     co_return;
   }
   keep(handle);
+  on_give_(*handle, true);
   ledger_.remove(*handle);
   handle->need_extras().let_go_twice = false;
   askable_.giving.emplace(handle->id, handle);
@@ -122,6 +123,7 @@ Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Du
   if (call.answered()) co_return;
   const BlockCount blocks = entries.size();
   const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
+  if (outcome == Published::kReady) room_.note_give();
   room_.demand().offered(giving->receiver, raw(session.identity().device_index),
                          outcome == Published::kQuota ? blocks : 0);
   if (call.answered() && !giving->committing) co_return;  // the claim is the caller's again
@@ -142,6 +144,7 @@ void ExtentCalls::take_back(const Handle& handle) {
     discard(handle);
   } else {
     ledger_.restore(handle);
+    on_give_(*handle, false);
   }
 }
 
@@ -159,6 +162,7 @@ Job ExtentCalls::end_record(std::shared_ptr<DeviceTenancy> tenancy, offers::Offe
 }
 
 void ExtentCalls::deliver(Accepting& accepting, Handle handle) {
+  room_.note_accept(handle->held().size());
   if (!accepting.provisional) keep(handle);
   accepting.call.answer(std::move(handle));
 }
@@ -289,6 +293,8 @@ void ExtentCalls::ask_for_dues(BlockCount idle) {
       });
     }
     asked.amount = asked.blocks.size();
+    const DeviceSession& session = router_.tenancy(*dues.device)->session;
+    asked.within = {session.pool_block(Block{}), session.layout().blocks};
   }
   if (asked.amount > 0) listener_(std::move(asked));
 }
@@ -300,10 +306,15 @@ RequestReader::Watchers::iterator ExtentCalls::watch_requests(RequestReader::Wat
 }
 
 void ExtentCalls::ring_all() {
-  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
+  for (size_t device = 0; device < router_.devices(); ++device) look(device);
 }
 
 void ExtentCalls::ring(size_t device) {
+  if (device < kMaxDevices) devices_[device].requests.doubt();
+  look(device);
+}
+
+void ExtentCalls::look(size_t device) {
   std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
   if (closed_ || device >= router_.devices() || (accepting_.empty() && !hears_rings())) return;
   devices_[device].rung = true;
@@ -331,7 +342,7 @@ Job ExtentCalls::read_device(size_t device) {
   if (accepting_.empty() && !reads_requests()) co_return;
   here.poll = runtime_.at(
       accepting_.empty() ? next_chore(router_, offers::kRequestPoll) : runtime_.now() + kAcceptPoll,
-      [this, device] { ring(device); });
+      [this, device] { look(device); });
 }
 
 Task<> ExtentCalls::read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready) {

@@ -18,12 +18,16 @@ inline constexpr Duration kOneLook = 100ms;
 class ExtentCalls {
  public:
   ExtentCalls(Runtime& runtime, Router& router, Room& room, HoldingLedger& ledger, Jobs& jobs)
-      : runtime_(runtime), router_(router), room_(room), ledger_(ledger), jobs_(jobs) {}
+      : runtime_(runtime), router_(router), room_(room), ledger_(ledger), jobs_(jobs) {
+    router.on_news(Topic::kRequests, [this](size_t device) { ring(device); });
+  }
 
   // These three throw std::invalid_argument.
   // The handle is dead while its give is under way, and lives again if the give is refused or comes too late.
   Cancel give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime, Duration timeout,
               Done<> done);
+  // `watcher` hears of each handle just before its give begins, and just after it lives again.
+  void watch_gives(std::function<void(Holding&, bool is_giving)> watcher) { on_give_ = std::move(watcher); }
   // A `provisional` claim may yet fail to reach the program. It is put back, not freed, until keep() says
   // that it has.
   Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done,
@@ -121,6 +125,7 @@ class ExtentCalls {
   // In a full pool any worker may be renewing blocks in a Clearing. That is rung anew, so it need not poll.
   bool hears_rings() const { return reads_requests() || room_.share().is_managed(); }
   void ring_all();
+  void look(size_t device);
   Job read_device(size_t device);
   Task<> read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready);
   void match_offers();
@@ -138,6 +143,7 @@ class ExtentCalls {
   std::optional<std::set<uint64_t>> accepted_eras_;
   Runtime::Timer next_match_;
   std::function<void(ReleaseRequest)> listener_;
+  std::function<void(Holding&, bool is_giving)> on_give_ = [](Holding&, bool) {};
   RequestReader::Watchers watchers_;
   bool was_given_any_ = false;  // if so, it reads release requests even with no listener
   std::array<PerDevice, kMaxDevices> devices_;

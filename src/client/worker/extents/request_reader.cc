@@ -41,9 +41,7 @@ void for_each_claim(const DeviceTenancy* tenancy, const Askable& worker, Visit v
 
 // How much a request by size lets the worker keep. Nothing, if it is not asked.
 std::optional<BlockCount> allowance(const Request& request, const Identity& worker) {
-  if (request.order != 0) return request.kept_in_all(worker.slot, worker.epoch);
-  const uint32_t kept = request.keep[raw(worker.slot)];
-  return kept == UINT32_MAX ? std::nullopt : std::optional<BlockCount>(kept);
+  return request.kept_in_all(worker.slot, worker.epoch);
 }
 
 // What the request asks of the claims whose ids are above `newest`, which it then raises.
@@ -138,9 +136,11 @@ Task<> RequestReader::promise_answers(std::shared_ptr<DeviceTenancy> tenancy) {
 Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& worker,
                            const std::multiset<std::string>& returning, const Watchers& watchers,
                            const std::function<void(ReleaseRequest)>& listener) {
+  if (std::exchange(has_none_, tenancy).lock() == tenancy) co_return;
   DeviceSession& session = tenancy->session;
   std::optional<offers::Postings> postings =
       co_await offers::read_postings(session.claims(), session.layout(), session.identity().head);
+  if (!postings || !postings->standing.empty()) doubt();
   if (!postings || session.lost()) co_return;
   std::vector<Request>& requests = postings->standing;
   std::erase_if(requests,

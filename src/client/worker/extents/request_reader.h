@@ -35,6 +35,9 @@ class RequestReader {
               const std::multiset<std::string>& returning, const Watchers& watchers,
               const std::function<void(ReleaseRequest)>& listener);
 
+  // The requests may have changed. Until then, a read after one that found none sends nothing.
+  void doubt() { has_none_.reset(); }
+
   // Before a hand-over is accepted: from now on a release by tag waits for this worker's answer.
   Task<> promise_answers(std::shared_ptr<DeviceTenancy> tenancy);
   // Whether a request for that tag stood at the last read.
@@ -51,6 +54,7 @@ class RequestReader {
 
   std::map<DeviceTime, Told> told_;  // by Request::until
   std::set<std::string, std::less<>> tags_asked_for_;
+  std::weak_ptr<DeviceTenancy> has_none_;
   std::weak_ptr<DeviceTenancy> answering_;  // which has stored an Answer
   uint64_t answered_ = 0;
 };

@@ -19,7 +19,7 @@ struct Holding {
     std::coroutine_handle<> coroutine;
   };
 
-  enum class Permits : uint8_t { kNone, kIssued, kEnded };
+  enum class Permits : uint8_t { kNone, kIssued, kGiving, kEnded };
 
   // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
   struct Extras {

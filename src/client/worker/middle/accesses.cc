@@ -151,10 +151,10 @@ void Accesses::resume_accesses() {
   }
 }
 
-Cancel Accesses::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
-                        Done<> done) const {
+Cancel Accesses::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
   check_bounds(*handle, offset, buffer);
   if (closed_) return fail(done, worker_closed());
+  if (handle->tenancy->session.bulk().goes_with_claims(buffer.size())) ride(handle->tenancy->device);
   return transfer(handle, offset, std::move(buffer), deadline_after(timeout), std::move(done));
 }
 
@@ -203,7 +203,7 @@ Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeo
     });
   };
   // Another worker may have heard first of a device that was added.
-  if (!buffer.writes() && !device_at(pool_address, 0) && pool_address / kBlockBytes < kMaxPoolBlocks) {
+  if (!buffer.writes() && !device_at(pool_address, 0) && pool_address / kBlockBytes < kEndOfPoolBlocks) {
     return after({[=, this] { return !closed_ && !device_at(pool_address, length); }, kRejoining,
                   [] { return unavailable("this worker knows of no device with that address"); }});
   }
@@ -253,7 +253,7 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
       throw std::invalid_argument(
           fmt::format("{} bytes at offset {} pass the end of a permit's block", length, offset));
     }
-    if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
+    if (permit.word == 0 || permit.block >= kEndOfPoolBlocks)
       throw std::invalid_argument("that is not a claim's permit");
     const uint64_t start = std::exchange(position, position + length);
     const std::optional<size_t> place = device_of(permit);

@@ -21,7 +21,7 @@ class Accesses {
   Accesses(const Router& router, HoldingLedger& ledger, const bool& closed)
       : router_(router), ledger_(ledger), closed_(closed) {}
 
-  Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) const;
+  Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
   // Each succeeds or fails on its own, and the answer comes when all have.
   Cancel access_many(std::span<const Access> accesses, Duration timeout,
                      Done<std::vector<Result<>>> done) const;
@@ -37,8 +37,12 @@ class Accesses {
  protected:
   // For when the worker has a new grant, or has been closed.
   void resume_accesses();
+  ~Accesses() = default;
 
  private:
+  // A packet is about to leave on that device's link for claims, so a request that joins it costs little.
+  virtual void ride(size_t device) = 0;
+
   class Deferred;
   using Start = absl::AnyInvocable<Cancel(Duration left, Done<>)>;
   using Awaits = std::function<bool()>;

@@ -10,7 +10,7 @@
 // to succeed answers, and the other gives back what it wins.
 #pragma once
 
-#include "client/worker/back/room.h"
+#include "client/worker/middle/growth.h"
 #include "client/worker/middle/waiting.h"
 #include "client/worker/middle/window.h"
 #include "client/worker/tally.h"
@@ -37,8 +37,14 @@ class Claimer final : private OpenOrder::Book {
 
   // Its work counts among `jobs`, which must be destroyed before it is.
   Claimer(Router& router, Room& room, IdleBlocks& reserve, HoldingLedger& ledger, WorkerTally& tally,
-          Jobs& jobs)
-      : router_(router), room_(room), reserve_(reserve), ledger_(ledger), tally_(tally), jobs_(jobs) {}
+          Jobs& jobs, Growth& growth)
+      : router_(router),
+        room_(room),
+        reserve_(reserve),
+        ledger_(ledger),
+        tally_(tally),
+        jobs_(jobs),
+        growth_(growth) {}
 
   // Answers by the order's deadline, perhaps at once.
   Cancel order(const Order& order, Done<Handle> done);
@@ -49,13 +55,10 @@ class Claimer final : private OpenOrder::Book {
   // How many blocks of victims a claim needs first, by the last counts. None if by those no number would do.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
-  int64_t held_back() const;  // in the outboxes, and spare
+  int64_t held_back() const;                             // in the outboxes, and spare
+  BlockCount unanswered() const { return unanswered_; }  // blocks that count as held, and are no debt
   // The devices on which the worker is known to hold a run of that length.
   DeviceSet with_own_run(BlockCount blocks) const;
-  // Its orders are piling up under a share. It then keeps to that even once its figures have lapsed.
-  bool is_swamped() const { return runtime_.now() < swamped_until_; }
-  // Blocks of victims that it then keeps for later inserts, to save freeing and claiming them.
-  int64_t most_kept() const { return is_swamped() ? static_cast<int64_t>(router_.held() / 16) : 0; }
   uint64_t grants() const { return grants_; }
   // Whether an order is waiting for the reserve's room, so that no refill may take it again.
   bool needs_reserve() const { return needing_reserve_ > 0; }
@@ -91,8 +94,6 @@ class Claimer final : private OpenOrder::Book {
   // The largest claim that could be served if the worker let go of everything.
   BlockCount reach();
   void note_ceiling(const OpenOrder& open);
-  void note_backlog(Instant now);
-  void note_lost_race(const DeviceTenancy& tenancy, const Need& need);
 
   Router& router_;
   Runtime& runtime_ = router_.runtime();
@@ -101,6 +102,7 @@ class Claimer final : private OpenOrder::Book {
   HoldingLedger& ledger_;
   WorkerTally& tally_;
   Jobs& jobs_;
+  Growth& growth_;
   OpenOrder::List open_;
   BlockCount ordered_ = 0;  // by those that are open
   uint64_t orders_ = 0;
@@ -114,13 +116,8 @@ class Claimer final : private OpenOrder::Book {
   std::optional<Runtime::Timer> next_turns_;
   std::optional<Runtime::Timer> next_look_;
   int64_t searched_for_ = 0;  // blocks that attempts are likely to hold once their searches end
+  BlockCount unanswered_ = 0;
   size_t needing_reserve_ = 0;
-  // What the worker could hold when the devices last refused it, or it lost a slow race. With no share, this
-  // alone says when to renew. It is never the ground for a refusal.
-  BlockCount ceiling_ = 0;
-  Instant ceiling_until_ = Instant::min();
-  DeviceSet unasked_;  // it ends sooner if one of these devices becomes prompt
-  Instant swamped_until_ = Instant::min();
   bool closed_ = false;
 };
 

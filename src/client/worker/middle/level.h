@@ -17,6 +17,8 @@ class Level {
     return level_ + needed_ > 0;
   }  // so it must go on being reviewed, even under a cap of 0
   BlockCount cap() const { return cap_; }
+  // Lately: see count_drawn(). An idle reserve says 1, since 0 would say nothing.
+  BlockCount drawn() const { return std::max<BlockCount>({most_drawn_, drawn_before_, 1}); }
   bool is_cramped() const { return kHeadroom * std::max(largest_, largest_before_) > cap_; }
   void limit(BlockCount cap) { cap_ = cap; }
   void raise(BlockCount blocks) {
@@ -54,7 +56,8 @@ class Level {
     if (idle_periods_ >= kIdlePeriods) needed_ = 0;
     level_ = idle_periods_ >= kIdlePeriods ? 0 : std::max(kept, needed_);
     largest_before_ = std::exchange(largest_, 0);
-    asked_ = most_drawn_ = 0;
+    drawn_before_ = std::max(std::exchange(most_drawn_, 0), drawn_before_ / 2);
+    asked_ = 0;
   }
 
  private:
@@ -71,6 +74,7 @@ class Level {
   uint64_t takes_ = 0;
   Duration pace_{};
   BlockCount most_drawn_ = 0;
+  BlockCount drawn_before_ = 0;
   BlockCount largest_ = 0;  // take
   BlockCount largest_before_ = 0;
   unsigned idle_periods_ = 0;

@@ -23,8 +23,11 @@ struct Order {
   Customer customer = Customer::kCaller;
   Instant waits_until = Instant::max();  // its caller then looks for victims again, so that is no refusal yet
   std::optional<size_t> renews_on{};     // the only device that it tries
+  std::optional<size_t> grows_on{};      // likewise. It tries once, and keeps what it has won
   std::optional<size_t> victims_on{};    // the device that it tries first, with all that the outboxes hold
 
+  std::optional<size_t> only_on() const { return renews_on ? renews_on : grows_on; }
+  bool is_scattered_insert() const { return customer == Customer::kEvictor && !contiguous; }
   bool goes_on(const Error& error, Instant now) const {
     return wait && now >= waits_until && error.failure() < Failure::kFenced;
   }
@@ -74,7 +77,6 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   unsigned quota_moves_left = 24;   // another of the host's workers may take what was moved
   bool paused = false;              // it waits for room, for its quota or for the reserve: not for a device
   bool tried_own;                   // the reserve and the outbox have given way to it
-  bool was_not_renewed = false;     // a device has refused it a renewal
   bool needs_reserve = false;       // no refill may take that room again
 };
 

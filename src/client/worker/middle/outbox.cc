@@ -96,15 +96,9 @@ BlockCount Outbox::send(BlockCount most) {
   return blocks;
 }
 
-void Outbox::send_aged(bool keeps) {
+void Outbox::send_aged() {
   const BlockCount young = std::exchange(young_, 0);
-  kept_ = keeps && session_.runtime().now() <= kept_at_ + kMemory ? std::min(kept_, held_.size()) : 0;
-  send(search_.is_tight() ? beyond(held_.size(), young + kept_) : held_.size());
-}
-
-void Outbox::keep_spare() {
-  kept_ = spare();
-  kept_at_ = session_.runtime().now();
+  send(search_.is_tight() ? beyond(held_.size(), young) : held_.size());
 }
 
 std::shared_ptr<Earmark> Outbox::earmark(BlockCount most, Instant until) {
@@ -135,11 +129,7 @@ BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
 }
 
 Entries Outbox::take(BlockCount blocks) {
-  if (blocks > 0) {
-    expect_renewal();
-    kept_ = beyond(kept_, blocks);
-    kept_at_ = renewed_at_;
-  }
+  if (blocks > 0) expect_renewal();
   const std::span<const TableEntry> oldest = held_.pop(blocks);
   return {oldest.begin(), oldest.end()};
 }

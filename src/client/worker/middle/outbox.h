@@ -33,10 +33,7 @@ class Outbox {
   // Lets the oldest spare blocks leave, and returns how many.
   BlockCount send(BlockCount most = UINT64_MAX);
   // For a timer. On a tight device, blocks that were not held yet at its last ring stay until the next.
-  // If it `keeps`, so do those of `keep_spare`.
-  void send_aged(bool keeps);
-  // What is spare now is left over from victims. It stays for later claims, until none has come for a second.
-  void keep_spare();
+  void send_aged();
 
   // How many of that claim's blocks `take` can give.
   BlockCount renewable(BlockCount blocks, bool contiguous = false) const;
@@ -86,8 +83,6 @@ class Outbox {
   EntryQueue held_;
   EntryQueue leaving_;
   BlockCount young_ = 0;  // held since send_aged
-  BlockCount kept_ = 0;
-  Instant kept_at_ = Instant::min();
   BlockCount coming_ = 0;
   std::vector<std::weak_ptr<Earmark>> earmarks_;
   BlockCount in_flight_ = 0;  // the oldest of those that are leaving

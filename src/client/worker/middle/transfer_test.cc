@@ -60,6 +60,25 @@ TEST_F(Transfers, WritesThatTimeOutInAnOutageLeaveOneRequestForEachRedial) {
   EXPECT_TRUE(std::ranges::all_of(writes, &Cancel::expired));
 }
 
+// A device finds a twin only on a channel that both copies have used, and this one sent only a release.
+TEST_F(Transfers, AClaimThatATwinReleasedIsFenced) {
+  device::Rig& rig = pool.rigs[0];
+  DeviceSession& session = claim->tenancy->session;
+  const device::Client twin = rig.connect(session.identity());
+  ASSERT_EQ(rig.release(twin, raw(claim->entries[0].block)), Status::kOk);
+  const uint64_t claims_requests = session.claims().requests_sent();
+  pool.loses_reply = [&, is_found = false]() mutable {
+    if (is_found || session.claims().requests_sent() == claims_requests) return false;
+    rig.fence(twin, FenceCause::kCopied);
+    return is_found = true;
+  };
+  std::optional<Failure> failure;
+  core.access(claim, 0, Target(page), 10s,
+              [&](const Result<>& result) { failure = result.error().failure(); });
+  pool.pass(5s);
+  EXPECT_EQ(failure, Failure::kFenced);
+}
+
 TEST_F(Transfers, WritesThatOutlastAnOutageLandInTheOrderOfTheirCalls) {
   pool.down[0] = true;
   std::vector<Bytes> pages;

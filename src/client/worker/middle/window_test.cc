@@ -49,32 +49,5 @@ TEST_F(ThinLink, TheBacklogClearsAsSoonAsTheLinkDoes) {
   EXPECT_GT(offer(1000, 1s), 1500);
 }
 
-// A rival takes the blocks that the worker has found, before its CAS arrives.
-TEST(SlowRace, ALoserEvictsForASecondOnlyIfItsDeviceIsNearlyFull) {
-  for (const BlockCount free : {100, 2000}) {
-    control::TestPool pool;
-    WorkerCore core(pool);
-    core.update(grant_on_new_devices(pool, 1, 4096));
-    const auto claim = [&](BlockCount blocks) {
-      claim_blocks(core, {blocks}, 10s, [](const Result<WonBlocks>&) {});
-    };
-    claim(4096 - free);
-    pool.pass(1s);
-    pool.round_trip = 80ms;
-    claim(1);
-    pool.pass(100ms);
-    device::Rig& rig = pool.rigs[0];
-    const device::Client rival = rig.worker(1);
-    for (uint32_t block = 0; block < 4096; ++block) {
-      if (core.router().tenancy(0)->session.is_mine(Block{block})) rig.claim(rival, block);
-    }
-    pool.pass(500ms);
-    ASSERT_GT(core.router().traffic().cases.missed, 0);
-    EXPECT_EQ(core.lack(1, false), free == 100 ? 1 : 0);
-    pool.pass(1s);
-    EXPECT_EQ(core.lack(1, false), 0);
-  }
-}
-
 }  // namespace
 }  // namespace tenure::worker

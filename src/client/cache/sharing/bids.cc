@@ -1,0 +1,233 @@
+#include "client/cache/sharing/bids.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace tenure::cache {
+namespace {
+
+constexpr int kRoundsOfABid = 1s / kRound;
+constexpr int kRoundsOfHope = 30s / kRound;
+constexpr int kRoundsInAHurry = 2s / kRound;
+constexpr int kRoundsForBetterHeirs = 5s / kRound;  // in all, since a deadline may be near
+constexpr int kRoundsOfARestart = (kDefaultOfferLifetime + 10s) / kRound;
+// More parcels would spread the blocks more evenly, and take longer.
+constexpr size_t kFewestParcels = 4;
+constexpr size_t kMostParcels = 16;
+constexpr uint64_t kGradesOfCost = 2;
+constexpr BlockCount kMostCopiedInAHurry = 512;  // which takes a second or two
+// An heir evicts for copies until its values are newer than the next heir's oldest by one part in so many.
+constexpr int kAgesAlike = 8;
+constexpr uint64_t kMostCopiedBytes = 256 << 20;  // so that making room keeps nobody waiting long
+
+bool reaches(const Bid& bid, uint64_t devices) { return (devices & ~bid.devices) == 0; }
+
+}  // namespace
+
+std::vector<Head> Bids::begin_round(const Census& census) {
+  const auto rests = [this](const Candidate& heir) { return rounds_ < heir.rests_until; };
+  rounds_of_rest_ += std::ranges::any_of(heirs_ | std::views::values, rests) ? 1 : 0;
+  ++rounds_;
+  census_is_whole_ = census.is_whole;
+  if (census.is_whole)
+    std::erase_if(heirs_, [&](const auto& heir) { return !census.members.contains(heir.first); });
+  for (const auto& [head, member] : census.members) heirs_[head].member = member;
+  std::vector<Head> heads;
+  for (auto& [head, heir] : heirs_) {
+    heads.push_back(head);
+    if (++heir.unanswered > kRoundsOfABid) heir.terms.reset();
+    // A keeper that is paused is waited for without end.
+    heir.in_vain = !census.is_whole || (heir.member.listens && !heir.terms) ? 0 : heir.in_vain + 1;
+    if (heir.unanswered == kRoundsOfHope) {
+      spdlog::warn("head {}'s keeper does not answer. What no other host has room for waits for it",
+                   raw(head));
+    }
+  }
+  return heads;
+}
+
+void Bids::note_bid(Head heir, Terms terms) {
+  Candidate& candidate = heirs_[heir];
+  candidate.terms = std::move(terms);
+  candidate.unanswered = 0;
+}
+
+// It lacks older values for a parcel of that age, and may have enough for its hotter half.
+void Bids::note_decline(const Choice& choice) {
+  Candidate& heir = heirs_[choice.heir];
+  if (!choice.evicts || !heir.terms) return;
+  const Bid& bid = heir.terms->bid;
+  if (bid.is_busy != 0) {
+    heir.rests_until = rounds_ + 1;
+  } else if (bid.inheritances == choice.inheritances && bid.load <= choice.most_load &&
+             choice.copies.empty()) {
+    heir.most[choice.lot.main_space()] = choice.lot.blocks.size() / 2;
+  }
+}
+
+// After a refusal the managers move the parts of its quota, so a later give may succeed.
+void Bids::note_failure(Head heir) {
+  heirs_[heir].has_failed = true;
+  heirs_[heir].rests_until = rounds_ + 2;
+}
+
+void Bids::note_progress() {
+  for (Candidate& heir : heirs_ | std::views::values) {
+    if (!heir.terms || has_failed_for_good(heir)) continue;
+    heir.in_vain = 0;
+    heir.has_failed &= rounds_ < heir.rests_until;
+  }
+}
+
+bool Bids::has_failed_for_good(const Candidate& heir) {
+  return heir.has_failed && heir.in_vain >= kRoundsOfHope;
+}
+
+bool Bids::is_in_the_ranks(const Candidate& heir, uint64_t devices, bool evicts) const {
+  // The next best would evict newer values, so an heir that rests stays in them.
+  const bool is_awaited = evicts && rounds_of_rest_ < kRoundsForBetterHeirs && heir.in_vain < kRoundsOfHope;
+  return heir.terms && (rounds_ >= heir.rests_until || is_awaited) && !has_failed_for_good(heir) &&
+         reaches(heir.terms->bid, devices);
+}
+
+BlockCount Bids::takes(const Candidate& heir, const Lot& lot, bool evicts) const {
+  if (!heir.terms || !is_in_the_ranks(heir, lot.devices, evicts)) return 0;
+  const Bid& bid = heir.terms->bid;
+  const BlockCount victims = evicts && !has_time_to_copy_ && bid.is_leaving == 0 ? bid.load : 0;
+  const BlockCount blocks =
+      std::min(heir.terms->takes(lot.blocks.size(), lot.spaces, evicts), bid.room + victims);
+  const auto most = evicts ? heir.most.find(lot.main_space()) : heir.most.end();
+  return most == heir.most.end() ? blocks : std::min(blocks, most->second);
+}
+
+bool Bids::may_have_room(const Candidate& heir, const std::vector<Lot>& lots) const {
+  if (!heir.terms) return true;
+  const auto is_beyond_it = [&heir](const Lot& lot) { return !reaches(heir.terms->bid, lot.devices); };
+  return heir.terms->may_take_any() &&
+         (rounds_ < heir.rests_until || std::ranges::any_of(lots, is_beyond_it));
+}
+
+bool Bids::is_in_doubt(const std::vector<Lot>& lots) const {
+  return !census_is_whole_ || std::ranges::any_of(heirs_ | std::views::values, [&](const Candidate& heir) {
+    const bool restarts = !heir.terms && heir.member.is_on_roll;
+    // It has probably left just before this host.
+    const int usual = hurries_ && !heir.terms ? kRoundsInAHurry : kRoundsOfHope;
+    return may_have_room(heir, lots) && heir.in_vain < (restarts ? kRoundsOfARestart : usual);
+  });
+}
+
+bool Bids::has_lost_hope(const std::vector<Lot>& lots) const {
+  return std::ranges::any_of(heirs_ | std::views::values, [&](const Candidate& heir) {
+    return may_have_room(heir, lots) || (has_failed_for_good(heir) && heir.terms->may_take_any());
+  });
+}
+
+// The one that evicts least, roughly, and then the oldest. If none evicts, the one with the fewest blocks.
+// Chance keeps hosts that leave together from choosing alike.
+std::optional<Head> Bids::best_heir(const Lot& lot, bool evicts, BlockCount jitter) {
+  std::map<std::tuple<uint64_t, Duration, uint64_t>, Head> ranks;
+  for (const auto& [head, heir] : heirs_) {
+    if (!heir.terms || takes(heir, lot, evicts) < lot.blocks.size()) continue;
+    const auto [bytes, idle] = evicts ? heir.terms->cost_of(lot) : std::pair<uint64_t, Duration>();
+    ranks[{(bytes * kGradesOfCost + lot.bytes / 2) / lot.bytes,
+           kLongestIdle - std::clamp<Duration>(idle, 0s, kLongestIdle),
+           heir.terms->bid.load + random_() % jitter}] = head;
+  }
+  return ranks.empty() ? std::nullopt : std::optional(ranks.begin()->second);
+}
+
+BlockCount Bids::blocks_in_a_parcel() const {
+  return blocks_at_first_ / std::clamp(2 * heirs_.size(), kFewestParcels, kMostParcels) + 1;
+}
+
+// The hottest lot that anybody can take, and then as many of the next as make a parcel.
+std::optional<Bids::Choice> Bids::fill(const std::vector<Lot>& lots, bool evicts) {
+  const BlockCount wanted = blocks_in_a_parcel();
+  std::optional<Choice> choice;
+  for (const Lot& lot : lots) {
+    if (!choice) {
+      if (const std::optional<Head> head = best_heir(lot, evicts, wanted)) choice = {*head, lot, evicts};
+      continue;
+    }
+    // An heir would take both for the sake of one.
+    if (evicts && lot.main_space() != choice->lot.main_space()) continue;
+    Lot larger = choice->lot;
+    larger.add(lot);
+    if (larger.blocks.size() > std::min(wanted, takes(heirs_.at(choice->heir), larger, evicts))) break;
+    choice->lot = std::move(larger);
+  }
+  return choice;
+}
+
+std::optional<Duration> Bids::victims_idle(const Candidate& heir, const LooseValue& value, uint64_t behind,
+                                           Instant now) const {
+  if (!heir.terms || !is_in_the_ranks(heir, value.devices, true)) return std::nullopt;
+  const Duration idle = heir.terms->victims_idle(value.space, behind + value.bytes);
+  const bool is_newer = idle > 0s && now - value.used < idle;
+  return is_newer && !heir.lacks_room_for.contains(value.entry) ? std::optional(idle) : std::nullopt;
+}
+
+// The hottest value that anybody can copy, and then as many of the next as make a parcel.
+std::optional<Bids::Choice> Bids::pick(std::span<const LooseValue> values) {
+  const Instant now = Instant::clock::now();
+  const uint64_t wanted = std::min<uint64_t>(blocks_in_a_parcel() * kBlockBytes, kMostCopiedBytes);
+  std::multimap<Duration, Head, std::greater<>> ranks;
+  for (; ranks.empty() && !values.empty(); values = values.subspan(ranks.empty() ? 1 : 0)) {
+    for (const auto& [head, heir] : heirs_) {
+      if (const std::optional<Duration> idle = victims_idle(heir, values[0], 0, now))
+        ranks.emplace(*idle, head);
+    }
+  }
+  if (ranks.empty()) return std::nullopt;
+  const Head head = ranks.begin()->second;
+  const Duration next = ranks.size() > 1 ? std::next(ranks.begin())->first : 0s;
+  Choice choice{.heir = head, .lot = {.coldest = now - (next - next / kAgesAlike)}, .evicts = true};
+  for (uint64_t bytes = 0; const LooseValue& value : values) {
+    if (bytes >= wanted || choice.copies.size() == kMostCopies) break;
+    if (!victims_idle(heirs_.at(head), value, bytes, now)) continue;
+    choice.copies.push_back(value.entry);
+    bytes += value.bytes;
+  }
+  return choice;
+}
+
+std::optional<Head> Bids::another_heir(const Choice& choice) {
+  note_failure(choice.heir);
+  return best_heir(choice.lot, false, 1);
+}
+
+std::optional<Bids::Choice> Bids::best_choice(const Lots& lots, const Values& values) {
+  for (const bool evicts : {false, true}) {
+    if (auto whole = fill(lots(kMaxCacheBlocks), evicts)) return whole;
+    if (!(hurries_ && rounds_ > kRoundsInAHurry) && is_in_doubt(lots(kMaxCacheBlocks))) return std::nullopt;
+    for (const Lot& lot : lots(kMaxCacheBlocks)) {
+      BlockCount most = 0;
+      for (const Candidate& heir : heirs_ | std::views::values)
+        most = std::max(most, takes(heir, lot, evicts));
+      if (most == 0) continue;
+      const std::optional<Choice> cut = fill(lots(most), evicts);
+      if (!cut) break;
+      const std::optional<Choice> severed = pick(values(&cut->lot));
+      return severed ? severed : cut;
+    }
+  }
+  return pick(values(nullptr));
+}
+
+std::optional<Bids::Choice> Bids::choose(const Lots& lots, const Values& values) {
+  const auto is_slow = [](const Candidate& heir) { return !heir.terms; };
+  if (rounds_ <= 1 && std::ranges::any_of(heirs_ | std::views::values, is_slow)) return std::nullopt;
+  BlockCount left = 0;
+  for (const Lot& lot : lots(kMaxCacheBlocks)) left += lot.blocks.size();
+  has_time_to_copy_ = !hurries_ || left <= kMostCopiedInAHurry;
+  std::optional<Choice> choice = best_choice(lots, values);
+  if (!choice || rounds_ < heirs_.at(choice->heir).rests_until) return std::nullopt;
+  const Bid bid = heirs_.at(choice->heir).terms.value_or(Terms()).bid;
+  choice->most_load =
+      bid.load + std::max<BlockCount>(beyond(choice->lot.blocks.size(), 1), bid.load / kMostParcels);
+  choice->inheritances = bid.inheritances;
+  return choice;
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,100 @@
+// What a leaving host offers next, and to whom: blocks where a quota has room for them, and otherwise values
+// to copy. It does no I/O, and counts time in rounds of asking, so that a pause of this keeper makes nobody
+// seem absent.
+//
+// The aims, in order:
+//  1. No value is dropped or evicted while some member has room for it, or may have. In a hurry,
+//     one that does not answer holds that up only for a moment.
+//  2. What must be lost is cold.
+//  3. The heirs end with about as many blocks each.
+#pragma once
+
+#include <random>
+#include <set>
+
+#include "client/cache/sharing/lots.h"
+#include "client/cache/sharing/mailroom.h"
+#include "client/cache/sharing/manifest.h"
+
+namespace tenure::cache {
+
+inline constexpr Duration kRound = 200ms;
+
+class Bids {
+ public:
+  struct Choice {
+    Head heir{};
+    Lot lot;
+    bool evicts = false;
+    BlockCount most_load = 0;
+    uint32_t inheritances = 0;
+    std::vector<EntryRef> copies;  // in place of the lot, whose `coldest` then bounds their victims
+  };
+  // The lots of at most so many blocks that could be given now, as divide() orders them.
+  using Lots = std::function<const std::vector<Lot>&(BlockCount most)>;
+  // What loose_values() returns for them.
+  using Values = std::function<std::vector<LooseValue>(const Lot* cut)>;
+
+  Bids(BlockCount blocks, uint64_t seed) : blocks_at_first_(blocks), random_(seed) {}
+
+  // For a machine that will stop at a deadline, and lose all that is left.
+  void set_hurry(bool hurries) { hurries_ = hurries; }
+  // Returns those to ask.
+  std::vector<Head> begin_round(const Census& census);
+  void note_bid(Head heir, Terms terms);
+  // Of a parcel that was offered to that heir.
+  void note_decline(const Choice& choice);
+  void note_failure(Head heir);
+  void note_progress();
+  void note_no_room(Head heir, EntryRef value) { heirs_[heir].lacks_room_for.insert(value); }
+
+  // One that has room for it. The first counts as having failed.
+  std::optional<Head> another_heir(const Choice& choice);
+  std::optional<Choice> choose(const Lots& lots, const Values& values);
+  // When choose() has found nothing: whether some member may yet take some of those lots.
+  bool has_hope(const std::vector<Lot>& lots) const {
+    return rounds_ <= kRoundsForLatecomers || is_in_doubt(lots);
+  }
+  // Whether one that may have had room was given up on.
+  bool has_lost_hope(const std::vector<Lot>& lots) const;
+
+ private:
+  static constexpr int kRoundsForLatecomers = 1s / kRound;
+
+  struct Candidate {
+    Census::Member member;
+    std::optional<Terms> terms;
+    int unanswered = 0;                      // rounds
+    int in_vain = 0;                         // rounds since the last progress, or since it was only slow
+    bool has_failed = false;                 // to take a parcel, since the last progress
+    int rests_until = 0;                     // that round
+    std::map<NamespaceId, BlockCount> most;  // that it may find older values for, by a lot's main namespace
+    std::set<EntryRef> lacks_room_for;
+  };
+
+  static bool has_failed_for_good(const Candidate& heir);
+  bool is_in_the_ranks(const Candidate& heir, uint64_t devices, bool evicts) const;
+  // How many of the lot's blocks.
+  BlockCount takes(const Candidate& heir, const Lot& lot, bool evicts) const;
+  std::optional<Head> best_heir(const Lot& lot, bool evicts, BlockCount jitter);
+  bool may_have_room(const Candidate& heir, const std::vector<Lot>& lots) const;
+  bool is_in_doubt(const std::vector<Lot>& lots) const;
+  BlockCount blocks_in_a_parcel() const;
+  std::optional<Choice> fill(const std::vector<Lot>& lots, bool evicts);
+  // Of a copy that comes behind so many bytes. Nothing unless the value is newer.
+  std::optional<Duration> victims_idle(const Candidate& heir, const LooseValue& value, uint64_t behind,
+                                       Instant now) const;
+  std::optional<Choice> pick(std::span<const LooseValue> values);
+  std::optional<Choice> best_choice(const Lots& lots, const Values& values);  // its heir may be resting
+
+  const BlockCount blocks_at_first_;
+  std::mt19937_64 random_;
+  std::map<Head, Candidate> heirs_;
+  bool hurries_ = false;
+  bool has_time_to_copy_ = true;  // or else heirs at their quotas evict whole blocks
+  bool census_is_whole_ = false;
+  int rounds_ = 0;
+  int rounds_of_rest_ = 0;  // in which some heir rested
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,71 @@
+// The part of Store that follows the rules of shared namespaces. A Steward tells it what they mean here.
+#include <ranges>
+
+#include "client/cache/store.h"
+
+namespace tenure::cache {
+
+NamespaceRules Store::rules_of(NamespaceId space) const {
+  const auto found = rules_.find(space);
+  return found == rules_.end() ? NamespaceRules() : found->second;
+}
+
+// A rule that is lifted stays in the map, so one that is missing was never made.
+void Store::set_rules(std::map<NamespaceId, NamespaceRules> rules) {
+  const auto is_new_age = [this](const auto& space) {
+    return space.second.max_age != rules_of(space.first).max_age && namespaces_.contains(space.first);
+  };
+  const bool dates_again = std::ranges::any_of(rules, is_new_age);
+  rules_ = std::move(rules);
+  const auto floored = std::exchange(kept_, {});
+  for (const auto& [space, rule] : rules_) {
+    if (const std::optional<uint64_t> floor = rule.floor_bytes()) kept_[space] = *floor;
+  }
+  if (!std::ranges::equal(floored | std::views::keys, kept_ | std::views::keys)) reset_orders();
+  if (!dates_again) return;
+  index_.for_each_entry([this](EntryId id, uint64_t word) {
+    if ((word & state::kValid) == 0 || !is_shared(index_.entry(id).space)) return;
+    // What has expired under the last rule stays so. Users could not tell that an undated value has.
+    if (index_.has_expired(id) || !date(id, index_.set_at(id)) || index_.has_expired(id))
+      index_.withdraw({id, word});
+  });
+}
+
+bool Store::date(EntryId id, Instant set_at) {
+  const std::optional<Duration> life = rules_of(index_.entry(id).space).greatest_age();
+  return index_.date(id, set_at, life) || !life;
+}
+
+void Store::trim(NamespaceId space, uint64_t bytes, Instant used_before) {
+  while (bytes_in(space) > bytes && oldest_use(space) <= used_before && evict_oldest_in(space)) continue;
+}
+
+EvictionOrder& Store::with_floors(EvictionOrder& order, bool at_any_cost) {
+  if (kept_.empty()) return order;
+  EvictionOrder* chosen = &order;
+  at_any_cost = at_any_cost && order.is_empty();
+  std::pair least{at_any_cost, order.oldest_use()};
+  for (const auto& [space, kept] : kept_) {
+    const auto found = namespaces_.find(space);
+    if (found == namespaces_.end() || (found->second.bytes <= kept && !at_any_cost)) continue;
+    EvictionOrder& own = found->second.order;
+    const std::pair cost{found->second.bytes <= kept, own.oldest_use()};
+    if (cost >= least || own.is_empty()) continue;
+    least = cost;
+    chosen = &own;
+  }
+  return *chosen;
+}
+
+uint64_t Store::kept_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [space, kept] : kept_) bytes += std::min(kept, bytes_in(space));
+  return bytes;
+}
+
+bool Store::is_mostly_kept(NamespaceId space) const {
+  const auto found = kept_.find(space);
+  return found != kept_.end() && bytes_in(space) / 2 < found->second;
+}
+
+}  // namespace tenure::cache

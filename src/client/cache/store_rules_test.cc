@@ -1,0 +1,145 @@
+#include <gtest/gtest.h>
+
+#include "client/cache/age_rule.h"
+#include "client/cache/sharing/testing.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr uint64_t kUnitsInBlock = kBlockBytes / NamespaceRules::kSizeUnit;
+
+HashedKey name_in(const std::string& space, int key) {
+  return KeyNames(CacheOptions{.name_space = space, .shared = true}).shared(std::to_string(key));
+}
+
+NamespaceRules aged(Duration age, uint32_t counter = 1) {
+  return {.max_age = {counter, 0, static_cast<uint32_t>(age / NamespaceRules::kAgeUnit)}};
+}
+
+struct Ruled : TestHolder {
+  bool has(const std::string& space, int key) const {
+    return index->find(name_in(space, key), 1s).has_value();
+  }
+  // As if it had been set so long ago, on another host.
+  void inherit(int key, Duration age) {
+    const Instant now = Instant::clock::now();
+    const Heirloom value{.name = name_in("a", key), .size = 100, .used = now, .set_at = now - age};
+    const EntryRef room = store->reserve_over_older(value, now).value();
+    store->finish_heirloom(index->locate(room).value(), value, 1);
+    store->settle(room);
+  }
+};
+
+TEST(GreatestAge, CountsFromTheSetAndOutlastsTheKeeper) {
+  Ruled cache;
+  cache.inherit(0, 3h);
+  cache.inherit(1, 1h);
+  cache.store->set_rules({{shared_id_of("a"), aged(2h)}});
+  cache.inherit(2, 3h);
+  cache.store->close();
+  cache.store.emplace(*cache.index, cache.supply, cache.supply.held);
+  EXPECT_FALSE(cache.has("a", 0));
+  EXPECT_TRUE(cache.has("a", 1));
+  EXPECT_FALSE(cache.has("a", 2));
+}
+
+TEST(GreatestAge, OfTheHeirsOwnNewerCopyStands) {
+  Ruled cache;
+  cache.store->set_rules({{shared_id_of("a"), aged(2h)}});
+  cache.inherit(0, 1h);
+  cache.inherit(0, 3h);
+  EXPECT_TRUE(cache.has("a", 0));
+}
+
+TEST(GreatestAge, ThatIsLiftedBringsNothingBack) {
+  Ruled cache;
+  cache.store->set_rules({{shared_id_of("a"), aged(2h)}});
+  cache.inherit(0, 3h);
+  cache.store->set_rules({{shared_id_of("a"), aged(0s, 2)}});
+  cache.inherit(1, 3h);
+  EXPECT_FALSE(cache.has("a", 0));
+  EXPECT_TRUE(cache.has("a", 1));
+}
+
+TEST(GreatestAge, HasTheKeeperWipeWhatNobodyAsksFor) {
+  Ruled cache;
+  cache.store->set_rules({{shared_id_of("a"), aged(2h)}});
+  cache.inherit(0, 3h);
+  cache.inherit(1, 1h);
+  cache.store->tend();
+  EXPECT_EQ(cache.store->values(), 1);
+  ASSERT_EQ(cache.store->unwiped().size(), 1);
+  EXPECT_EQ(cache.store->unwiped()[0].length(), 100);
+}
+
+TEST(GreatestAge, StaysWithAValueThatIsMoved) {
+  Ruled cache;
+  cache.inherit(0, 3h);
+  ASSERT_TRUE(cache.put(name_in("b", 0), kBlockBytes - 100));
+  ASSERT_TRUE(cache.put(name_in("b", 1), 1000));
+  cache.index->erase(name_in("b", 0));
+  cache.store->collect_erased();
+  const Instant set_at = cache.index->set_at(cache.index->find(name_in("a", 0), 1s).value().entry.id());
+  Store::Packing packing = cache.store->begin_packing(1);
+  ASSERT_EQ(packing.copies.size(), 1);
+  packing.copies[0].is_whole = true;
+  cache.store->end_packing(packing, [](const Location&) { return true; });
+  const EntryRef moved = cache.index->find(name_in("a", 0), 1s).value().entry;
+  EXPECT_NE(moved, packing.copies[0].from.entry);
+  EXPECT_EQ(cache.index->set_at(moved.id()), set_at);
+}
+
+TEST(Floor, KeepsItsValuesBesideAFloodAndLendsTheRest) {
+  Ruled cache;
+  cache.store->set_rules({{shared_id_of("a"), {.floor = {1, 0, 3 * kUnitsInBlock}}}});
+  for (int key = 0; key < 5; ++key) ASSERT_TRUE(cache.put(name_in("a", key), kBlockBytes));
+  for (int key = 0; key < 50; ++key) ASSERT_TRUE(cache.put(name_in("b", key), kBlockBytes));
+  for (int key = 0; key < 5; ++key) EXPECT_EQ(cache.has("a", key), key >= 2) << key;
+  cache.store->evict_blocks(cache.store->coldest_blocks(6));
+  EXPECT_EQ(cache.store->bytes_in(shared_id_of("a")), 2 * kBlockBytes);
+}
+
+TEST(Floor, FailsNoSet) {
+  Ruled cache;
+  cache.store->set_rules({{shared_id_of("a"), {.floor = {1, 0, 8 * kUnitsInBlock}}}});
+  for (int key = 0; key < 10; ++key) ASSERT_TRUE(cache.put(name_in("a", key), kBlockBytes));
+  for (int key = 0; key < 10; ++key) ASSERT_TRUE(cache.put(name_in("b", key), kBlockBytes));
+  EXPECT_EQ(cache.store->bytes_in(shared_id_of("a")), 7 * kBlockBytes);
+}
+
+TEST(Shedding, OnOneDeviceEmptiesItsBlocksAndLosesOnlyItsColdestValues) {
+  Ruled cache;
+  cache.supply.second_era = Era{2};
+  for (int key = 0; key < 16; ++key) ASSERT_TRUE(cache.put(name_in("a", key), kBlockBytes / 2));
+  for (int key = 0; key < 16; key += 2)
+    cache.index->touch(cache.index->find(name_in("a", key), 1s).value().entry);
+  cache.store->shed_on(Era{2});
+  cache.store->evict_shared(kBlockBytes, 0s);
+  for (int key = 0; key < 16; ++key) EXPECT_EQ(cache.has("a", key), key != 3 && key != 7) << key;
+  cache.index->erase(name_in("a", 0));
+  cache.store->collect_erased();
+  EXPECT_EQ(cache.store->free_bytes(), kBlockBytes);
+  const Store::Packing packing = cache.store->begin_packing(1);
+  ASSERT_EQ(packing.blocks.size(), 1);
+  EXPECT_EQ(cache.store->era_of(packing.blocks[0]), Era{2});
+}
+
+TEST(Stakes, AreNeverRoundedDown) {
+  for (uint64_t bytes = 1; bytes < uint64_t{1} << 47; bytes += bytes / 7 + 1) {
+    const uint64_t told = Stakeholder::of({}, stake_of(bytes, 0s), 0s, true).bytes;
+    EXPECT_GE(told, bytes);
+    EXPECT_LE(told, bytes + bytes / 1024);
+  }
+}
+
+TEST(Stakes, OfAPausedKeeperStopGrowthAndEvictNothing) {
+  const NamespaceRules rules{.limit = {1, 0, 10 * kUnitsInBlock}};
+  const Stakeholder own{Head{0}, 6 * kBlockBytes, 1h};
+  const std::array paused{Stakeholder{Head{1}, 6 * kBlockBytes, 0s, false}};
+  const StakeAdvice advice = advise(rules, own.bytes, own, paused);
+  EXPECT_EQ(advice.room, 4 * kBlockBytes);
+  EXPECT_EQ(advice.sheds, 0);
+}
+
+}  // namespace
+}  // namespace tenure::cache

@@ -1,0 +1,585 @@
+"""A host that leaves gives its blocks to the other members, with their values."""
+
+import contextlib
+import itertools
+import os
+import random
+import signal
+import struct
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import BLOCK, is_running, native_env, wait_until, watch
+from keepers import keeper_paused, restart_keeper, stop_keeper
+from releases import PREVIOUS, build
+from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing, trap_frame, trap_manifest
+from values import KIB, spawn_user, value_of
+from wiretap import Wiretap
+
+ODD = 200_000  # so that values lie across the ends of blocks
+SECRET = b"no other host may see this. " * 2000
+PARCEL = b"tenure-parcel-"
+
+
+@pytest.fixture
+def member(open_cache):
+    return lambda cluster, head, **options: open_cache(
+        cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, **options
+    )
+
+
+@pytest.fixture
+def tapped(configure):
+    cluster = configure(hosts=3, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        yield start_sharing(cluster), tap
+
+
+def fill(cache, name, count, size=ODD):
+    values = {f"{name}-{number}": value_of(f"{name}-{number}", size) for number in range(count)}
+    assert all(cache.set_many(values))
+    return values
+
+
+def missing(cache, values):
+    return [key for key, got in zip(values, cache.get_many(values), strict=True) if got != values[key]]
+
+
+def leave(cluster, head):
+    return cluster.json("cache", "leave", "--head", head, "--within", "5m")["cache"]
+
+
+def mark(cluster, head):
+    (cluster.runtime / f"host-{head}.cache.leaving").touch()
+
+
+def bytes_held_by(cluster, head):
+    with (cluster.runtime / f"host-{head}.cache.index").open("rb") as index:
+        index.seek(0x51008000)
+        blocks = [number for number, word in struct.iter_unpack("<I4xQ8x", index.read(24 * 64)) if word]
+    with cluster.connect(head) as worker:
+        return b"".join(worker.load(block * BLOCK, BLOCK) for block in blocks)
+
+
+@pytest.mark.parametrize("devices", [1, 2])
+def test_a_lone_drain_in_a_full_pool_loses_no_value_and_stores_none(configure, member, devices):
+    cluster = start_members(configure, devices=devices, size="64MiB")
+    leaver, *heirs = (member(cluster, head) for head in range(3))
+    values = (
+        fill(heirs[0], "first", 25) | fill(heirs[1], "second", 25) | fill(leaver, "left", 26 * BLOCK // ODD)
+    )
+    assert cluster.status()["free"] == 0
+    counts = cluster.json("host", "drain", 0)["cache"]
+    assert counts["passed_on"] == sum(counts.values()) == len(values) - 50 and not missing(heirs[0], values)
+    assert cluster.status()["free"] == 0 and not any(heir.stats().evictions for heir in heirs)
+    assert not any(device["rejections"] for device in cluster.status()["devices"])
+    cluster.audit()
+
+
+@contextlib.contextmanager
+def gets_go_on(caches, values):
+    ended = threading.Event()
+
+    def read(cache, draw):
+        while not ended.is_set():
+            keys = draw.sample([*values], 4)
+            assert all(cache.exists_many(keys)) and not missing(cache, {key: values[key] for key in keys})
+
+    with ThreadPoolExecutor(len(caches)) as pool:
+        readers = [pool.submit(read, cache, random.Random(seed)) for seed, cache in enumerate(caches)]
+        try:
+            yield
+        finally:
+            ended.set()
+        for reader in readers:
+            reader.result()
+
+
+@pytest.mark.parametrize("gap", [0, 0.05, None], ids=["together", "overlapping", "in turn"])
+@pytest.mark.parametrize("size", [ODD, 256 * KIB])
+def test_gets_hit_at_every_host_while_most_of_them_leave(configure, member, gap, size):
+    cluster = start_members(configure, hosts=6, devices=2)
+    caches, values = [member(cluster, head) for head in range(6)], {}
+    for head, cache in enumerate(caches):
+        values |= fill(cache, head, 60, size)
+
+    def leave_later(head):
+        time.sleep(head * (gap or 0))
+        return leave(cluster, head)
+
+    with gets_go_on(caches, values), ThreadPoolExecutor(1 if gap is None else 4) as pool:
+        said = [*pool.map(leave_later, range(4))]
+    assert all(counts["passed_on"] == sum(counts.values()) >= 60 for counts in said)
+    assert caches[4].stats().values + caches[5].stats().values == len(values)
+    cluster.audit()
+
+
+def test_hosts_that_all_leave_at_once_count_every_value_as_dropped(configure, member):
+    cluster = start_members(configure, hosts=4)
+    for head in range(4):
+        fill(member(cluster, head), head, 20)
+    with ThreadPoolExecutor() as pool:
+        said = [*pool.map(lambda head: leave(cluster, head), range(4))]
+    assert sum(counts["dropped_without_room"] for counts in said) == 80
+    wait_until(lambda: cluster.status()["free"] == cluster.status()["total"])
+
+
+def test_blocks_are_spread_so_that_the_heirs_end_level(configure, member):
+    cluster = start_members(configure, hosts=4)
+    leaver, *heirs = (member(cluster, head) for head in range(4))
+    for count, heir in zip([1, 4, 10], heirs, strict=True):
+        fill(heir, f"own-{count}", count, BLOCK)
+    fill(leaver, "left", 33, BLOCK)
+    leave(cluster, 0)
+    assert all(8 <= heir.stats().values <= 24 for heir in heirs)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_heirs_with_quotas_share_a_host_and_lose_no_value(configure, member, restarted):
+    """A restarted keeper has accepted all its blocks as one claim."""
+    cluster = start_members(configure, devices=2)
+    for head in (1, 2):
+        cluster.tenure("quota", head, "30MiB")
+    leaver, *heirs = (member(cluster, head) for head in range(3))
+    values = fill(leaver, "left", 20 * BLOCK // ODD)
+    hot = dict(itertools.islice(values.items(), 0, None, 2))
+    assert not missing(leaver, hot)
+    if restarted:
+        restart_keeper(cluster, leaver)
+    counts = leave(cluster, 0)
+    assert len(missing(heirs[0], values)) == counts["dropped_without_room"] == 0
+
+
+def test_heirs_that_have_room_only_together_get_every_value(configure, member):
+    cluster = start_members(configure)
+    for head in (1, 2):
+        cluster.tenure("quota", head, "30MiB")
+    leaver, heir, _ = (member(cluster, head) for head in range(3))
+    values = fill(leaver, "left", 20 * BLOCK // ODD)
+    counts = cluster.json("host", "drain", 0, "--wait", "5m")["cache"]
+    assert counts["passed_on"] == sum(counts.values()) == len(values) and not missing(heir, values)
+
+
+def test_an_heir_at_its_quota_ends_with_the_newest_values_though_each_block_has_old_ones(configure, member):
+    cluster = start_members(configure, hosts=2)
+    cluster.tenure("quota", 1, "8MiB")
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    left, own = ([f"{name}-{number}" for number in range(8)] for name in ("left", "own"))
+    for cache, keys in (leaver, left), (heir, own):
+        assert all(cache.set(key, bytes(BLOCK // 2)) for key in keys)
+        time.sleep(3)  # so that their ages differ by more than any letter takes
+    assert all(leaver.get_many(left[::2]))
+    cluster.tenure("host", "drain", 0, "--wait", "5m")
+    assert [sum(heir.exists_many(keys)) for keys in (left[::2], own, left[1::2])] == [4, 4, 0]
+
+
+@pytest.mark.parametrize("size", [0, 1000, ODD, 3 * BLOCK])
+def test_gets_hit_while_heirs_at_their_quotas_copy_the_values(configure, member, size):
+    cluster = start_members(configure, devices=2)
+    leaver, *heirs = caches = [member(cluster, head) for head in range(3)]
+    for head, heir in enumerate(heirs, 1):
+        fill(heir, f"cold-{head}", 24, BLOCK)
+        cluster.tenure("quota", head, "48MiB")
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    values = fill(leaver, "hot", min(5000, 30 * BLOCK // max(size, 1)), size)
+    with gets_go_on(caches, values):
+        counts = leave(cluster, 0)
+    assert counts["passed_on"] == sum(counts.values()) == len(values) and not missing(heirs[0], values)
+    cluster.audit()
+
+
+@pytest.mark.release_only
+def test_a_large_host_with_a_deadline_gives_blocks_to_heirs_at_their_quotas(configure, member):
+    """It has too many to copy them all. A device's part of a quota refuses many of the gives at first."""
+    cluster = start_members(configure, devices=3)
+    leaver, *heirs = (member(cluster, head) for head in range(3))
+    keys = [[f"{head}-{number}" for number in range(count)] for head, count in enumerate([700, 400, 400])]
+    for head in (1, 2):
+        assert all(heirs[head - 1].set(key, bytes(BLOCK)) for key in keys[head])
+        cluster.tenure("quota", head, "800MiB")
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    assert all(leaver.set(key, bytes(BLOCK)) for key in keys[0])
+    assert leave(cluster, 0)["passed_on"] == 700
+    logs = [(cluster.runtime / f"host-{head}.cache.log").read_text() for head in range(3)]
+    assert "gave head" in logs[0] and not any("as asked" in log for log in logs)
+    assert all(heirs[0].exists_many(keys[0])) and sum(heirs[0].exists_many(keys[1] + keys[2])) == 100
+
+
+@pytest.mark.release_only
+def test_heirs_whose_gaps_are_too_short_copy_many_small_values(configure, member):
+    """At one value for each parcel, it would take an hour."""
+    cluster = start_members(configure)
+    caches = [member(cluster, head) for head in range(3)]
+    for head in (1, 2, 0):
+        keys = [f"{head}-{number}" for number in range(100_000)]
+        assert all(caches[head].set_many((key, bytes(1000)) for key in keys))
+        cluster.tenure("quota", head, caches[head].stats().claimed_bytes)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    assert all(caches[0].touch_many(keys))
+    assert leave(cluster, 0)["passed_on"] == len(keys)
+
+
+def hold_a_copy(cluster, tap, member):
+    """Host 1 has fetched host 0's value, and has yet to store it."""
+    leaver, heir, other = (member(cluster, head) for head in range(3))
+    fill(heir, "cold", 1, BLOCK)
+    cluster.tenure("quota", 1, "2MiB")
+    cluster.tenure("quota", 2, 0)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    assert leaver.set("key", SECRET)
+    store = trap_frame(tap, "store", SECRET[:64], head=1)
+    mark(cluster, 0)
+    store.wait()
+    return store, heir, other
+
+
+@pytest.mark.parametrize("fenced", [False, True])
+def test_no_copy_brings_back_a_value_whose_delete_succeeded(tapped, member, fenced):
+    cluster, tap = tapped
+    store, heir, other = hold_a_copy(cluster, tap, member)
+    assert other.delete("key") is None
+    if fenced:
+        cluster.tenure("fence", 1)
+        cluster.wait_attached()
+    store.let_go()
+    wait_until(lambda: other.delete("key") is not None)
+    leave(cluster, 0)
+    assert (heir.get("key"), other.get("key")) == (None, None)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_an_heirs_next_keeper_copies_what_the_last_could_not(tapped, member, how):
+    cluster, tap = tapped
+    store, heir, other = hold_a_copy(cluster, tap, member)
+    keeper = heir.stats().keeper_pid
+    os.kill(keeper, how)
+    wait_until(lambda: not is_running(keeper), 60)
+    store.let_go()
+    assert leave(cluster, 0)["passed_on"] == 1 and other.get("key") == SECRET
+
+
+def test_a_host_that_chose_its_heir_before_another_left_chooses_again(configure, member):
+    cluster = configure(hosts=4, transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        caches, values = [member(cluster, head) for head in range(4)], []
+        for head in (3, 2, 1, 0):
+            values.append(fill(caches[head], head, 1, BLOCK))
+            cluster.tenure("quota", head, "2MiB")
+            time.sleep(3)  # so that their ages differ by more than any letter takes
+        proposal = trap_frame(tap, "letter", struct.pack("<2Q", 5, 3))
+        mark(cluster, 0)
+        proposal.wait()
+        with keeper_paused(caches[0]):
+            assert leave(cluster, 1)["passed_on"] == 1
+            proposal.let_go()
+        leave(cluster, 0)
+        assert [len(missing(caches[2], each)) for each in values] == [1, 1, 0, 0]
+
+
+def test_an_heir_at_its_quota_gives_up_only_older_values(configure, member):
+    cluster = start_members(configure, hosts=2)
+    cluster.tenure("quota", 1, "16MiB")
+    leaver, heir, values = member(cluster, 0), member(cluster, 1), []
+    for cache, name in [(heir, "coldest"), (leaver, "cold"), (heir, "hot"), (leaver, "hottest")]:
+        values.append(fill(cache, name, 4, BLOCK))
+        time.sleep(3)  # so that their ages differ by more than any letter takes
+    assert leave(cluster, 0)["passed_on"] == 4
+    assert [len(missing(heir, each)) for each in values] == [4, 4, 0, 0]
+
+
+def test_heirs_at_their_quotas_give_up_the_oldest_values_among_them(configure, member):
+    cluster = start_members(configure)
+    leaver, *heirs = (member(cluster, head) for head in range(3))
+    for head in (1, 2):
+        cluster.tenure("quota", head, "16MiB")
+    for number, heir in enumerate(heirs):
+        fill(heir, f"cold-{number}", 4, BLOCK)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    values = fill(heirs[0], "warm-0", 4, BLOCK) | fill(heirs[1], "warm-1", 4, BLOCK)
+    values |= fill(leaver, "hot", 7, BLOCK)
+    leave(cluster, 0)
+    assert len(missing(heirs[0], values)) <= 1  # parcels have two blocks
+
+
+def test_heirs_at_their_quotas_on_several_devices_evict_only_for_what_they_get(configure, member):
+    """A device's part of a quota refuses many of the gives at first."""
+    cluster = start_members(configure, devices=3, size="1GiB")
+    for head in range(3):
+        cluster.tenure("quota", head, "96MiB")
+    leaver, *heirs = (member(cluster, head) for head in range(3))
+    own = fill(heirs[0], 1, 48, BLOCK) | fill(heirs[1], 2, 48, BLOCK)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    left = fill(leaver, 0, 48, BLOCK)
+    counts = leave(cluster, 0)
+    assert not any("as asked" in (cluster.runtime / f"host-{head}.cache.log").read_text() for head in (1, 2))
+    assert counts["passed_on"] == 48 and not missing(heirs[0], left) and len(missing(heirs[0], own)) <= 48
+
+
+def test_a_drain_counts_its_values_that_another_leaving_host_displaces(configure, member):
+    cluster = start_members(configure, hosts=4)
+    first, second, heir, silent = (
+        member(cluster, head, capacity=blocks * BLOCK) for head, blocks in enumerate([12, 4, 8, 1])
+    )
+    cold = fill(first, "cold", 12, BLOCK)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    hot = fill(second, "hot", 4, BLOCK) | fill(silent, "own", 1, BLOCK)
+    with keeper_paused(silent):  # the drain waits for it
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        wait_until(lambda: heir.stats().values == 8)
+        assert leave(cluster, 1)["passed_on"] == 4
+    counts = cluster.json("host", "drain", 0, "--wait", "5m")["cache"]
+    assert not missing(heir, hot) and len(missing(heir, cold)) == 8
+    assert (counts["passed_on"], counts["dropped_without_room"]) == (4, 8)
+
+
+@pytest.mark.parametrize("size", [ODD, BLOCK])
+@pytest.mark.parametrize("full", [[1, 2], [1]], ids=["everywhere", "on one heir"])
+def test_a_full_namespace_costs_another_no_value(configure, member, size, full):
+    """Where one heir has room for it, it loses none of its own either."""
+    cluster = start_members(configure)
+    small, large = (
+        [member(cluster, head, namespace=name, capacity=blocks * BLOCK) for head in range(3)]
+        for name, blocks in [("small", 8), ("large", 64)]
+    )
+    others, left = fill(large[0], "left", 12, size), fill(small[0], "left", 6 * BLOCK // size, size)
+    others |= fill(large[2], "own", 20, BLOCK)  # so that host 1 has the fewest blocks
+    own = {}
+    for head in full:
+        own |= fill(small[head], head, 8, BLOCK)
+    leave(cluster, 0)
+    assert not missing(large[1], others) and not missing(small[1], own if len(full) == 2 else own | left)
+
+
+def test_a_host_with_a_deadline_lets_heirs_evict_beside_a_keeper_that_is_silent(configure, member):
+    cluster = start_members(configure)
+    leaver, heir, silent = (member(cluster, head, capacity=8 * BLOCK) for head in range(3))
+    fill(heir, "cold", 8, BLOCK)
+    fill(silent, "own", 1)
+    time.sleep(3)  # so that their ages differ by more than any letter takes
+    values = fill(leaver, "hot", 8, BLOCK)
+    with keeper_paused(silent):
+        assert leave(cluster, 0)["passed_on"] == 8 and not missing(heir, values)
+
+
+def test_a_get_that_has_read_its_hints_outlasts_their_host(tapped, member):
+    cluster, tap = tapped
+    leaver, heir, getter = member(cluster, 0), member(cluster, 1), member(cluster, 2)
+    cluster.tenure("quota", 2, 0)
+    values = fill(leaver, "key", 3)
+    ask = trap_frame(tap, "letter", struct.pack("<2Q", 1, 1), head=2)  # to find, through device 0
+    with ThreadPoolExecutor() as pool:
+        found = pool.submit(getter.exists_many, values)
+        ask.wait()
+        leave(cluster, 0)
+        stop_keeper(leaver)()
+        ask.let_go()
+        assert all(found.result()) and not missing(heir, values)
+
+
+def test_an_empty_private_value_does_not_hold_up_a_host(configure, open_cache):
+    cluster = start_members(configure, hosts=1)
+    assert open_cache(cluster).set("empty", b"")
+    assert leave(cluster, 0)["dropped_private"] == 1
+
+
+def test_an_heir_that_is_drained_between_two_devices_gives_forwards_its_part(configure, member):
+    cluster = configure(hosts=3, devices=2, size="64MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster, 0)) as first, contextlib.closing(Wiretap(cluster, 1)) as second:
+        start_sharing(cluster)
+        leaver, _, other = (member(cluster, head) for head in range(3))
+        fill(other, "own", 8, BLOCK)  # so that host 1 is chosen
+        values = fill(leaver, "key", 1, 18 * BLOCK)  # which is more than a device has
+        gives = [trap_frame(tap, "store", PARCEL) for tap in (first, second)]
+        mark(cluster, 0)
+        wait_until(lambda: any(give.sprung.is_set() for give in gives))
+        gives.sort(key=lambda give: not give.sprung.is_set())
+        gives[0].let_go()
+        gives[1].wait()
+        cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
+        gives[1].let_go()
+        assert leave(cluster, 0)["passed_on"] == len(values) and not missing(other, values)
+        cluster.tenure("host", "drain", 1)
+
+
+def test_an_heir_gets_no_byte_of_a_private_value_or_of_a_deleted_one(tapped, member, open_cache):
+    cluster, tap = tapped
+    leaver, heir, private = member(cluster, 0), member(cluster, 1), open_cache(cluster, capacity=BLOCK)
+    values = {}
+    for turn in range(20):
+        values |= fill(leaver, turn, 1, 50_000)
+        assert private.set(str(turn % 10), SECRET) and leaver.set(f"secret-{turn}", SECRET)
+    assert all(leaver.delete_many(f"secret-{turn}" for turn in range(1, 20)))
+    with keeper_paused(heir):
+        mark(cluster, 0)
+        wait_until(lambda: not leaver.set("probe", b""))
+        wipe = trap_frame(tap, "store", bytes(len(SECRET)))
+    wipe.wait()
+    leaver.delete("secret-0")
+    wipe.let_go()
+    assert leave(cluster, 0)["dropped_private"] == 10
+    assert SECRET[:64] not in bytes_held_by(cluster, 1) and not missing(heir, values)
+
+
+def test_a_private_store_that_is_late_does_not_reach_the_heir(tapped, member):
+    cluster, tap = tapped
+    leaver, heir, writer = member(cluster, 0), member(cluster, 1), spawn_user(cluster, timeout=600)
+    values, store = fill(leaver, "key", 2), trap_frame(tap, "store", SECRET[:64])
+    writer.begin(f"result = cache.set('private', {SECRET!r})")
+    store.wait()
+    writer.pause()
+    give = trap_frame(tap, "store", PARCEL, skip=1)  # the first is to its own host
+    mark(cluster, 0)
+    give.wait()
+    store.let_go()
+    give.let_go()
+    leave(cluster, 0)
+    assert SECRET[:64] not in bytes_held_by(cluster, 1) and not missing(heir, values)
+    writer.resume()
+
+
+def hold_after_the_give(cluster, tap, member):
+    """Host 0's values are on offer to host 1, which has yet to get their list."""
+    leaver, heir, other = (member(cluster, head) for head in range(3))
+    cluster.tenure("quota", 2, 0)
+    values, manifest = fill(leaver, "key", 30), trap_manifest(tap)
+    mark(cluster, 0)
+    manifest.wait()
+    assert cluster.status()["offered"] == 3
+    return values, manifest, (leaver, heir, other)
+
+
+def test_gets_wait_between_the_give_and_the_adoption(tapped, member):
+    cluster, tap = tapped
+    values, manifest, caches = hold_after_the_give(cluster, tap, member)
+    with ThreadPoolExecutor() as pool:
+        with keeper_paused(caches[1]):
+            manifest.let_go()
+            gets = [pool.submit(missing, cache, values) for cache in caches]
+            assert not watch(lambda: any(get.done() for get in gets), 0.5)
+        assert not any(get.result() for get in gets)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_an_heirs_next_keeper_adopts_what_was_given_to_the_last(tapped, member, how):
+    cluster, tap = tapped
+    values, manifest, (_, heir, _) = hold_after_the_give(cluster, tap, member)
+    keeper = heir.stats().keeper_pid
+    os.kill(keeper, how)
+    wait_until(lambda: (stats := heir.stats()) and stats.keeper_pid != keeper)
+    manifest.let_go()
+    assert leave(cluster, 0)["passed_on"] == 30 and not missing(heir, values)
+
+
+@pytest.mark.parametrize("who", [pytest.param(0, marks=pytest.mark.release_only), 1])
+def test_a_fence_in_mid_transit_is_counted_and_leaks_nothing(tapped, member, who):
+    cluster, tap = tapped
+    values, manifest, (_, _, other) = hold_after_the_give(cluster, tap, member)
+    cluster.tenure("fence", who)
+    cluster.wait_attached()
+    manifest.let_go()
+    counts = leave(cluster, 0)
+    assert counts["dropped_out_of_reach"] == sum(counts.values()) == len(missing(other, values)) == 30
+    wait_until(lambda: cluster.status()["free"] == cluster.status()["total"], 120)  # the offer must expire
+
+
+@pytest.mark.parametrize("dies", ["keeper", "host"])
+def test_blocks_whose_giver_dies_before_their_manifest_are_soon_free(tapped, member, dies):
+    cluster, tap = tapped
+    _, manifest, (leaver, _, _) = hold_after_the_give(cluster, tap, member)
+    keeper = leaver.stats().keeper_pid
+    if dies == "host":
+        leaver.close()
+        cluster.agents[0].kill()
+    os.kill(keeper, signal.SIGKILL)
+    cluster.tenure("fence", 0)  # so that the manifest cannot land
+    manifest.let_go()
+    wait_until(lambda: cluster.status()["free"] == cluster.status()["total"], 40)  # an offer lasts for 60 s
+
+
+def test_a_giver_that_is_paused_before_its_manifest_loses_nothing(tapped, member):
+    cluster, tap = tapped
+    values, manifest, (leaver, heir, _) = hold_after_the_give(cluster, tap, member)
+    with keeper_paused(leaver):
+        assert not watch(lambda: cluster.status()["offered"] != 3, 10)
+    manifest.let_go()
+    assert leave(cluster, 0)["passed_on"] == 30 and not missing(heir, values)
+
+
+def test_a_killed_keepers_successor_counts_what_was_lost(configure, member):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    fill(leaver, "key", 30)
+    fill(heir, "own", 1)
+    with keeper_paused(heir):
+        assert cluster.tenure("host", "drain", 0, "--wait", "0s", check=False).returncode == 1
+        wait_until(
+            lambda: (
+                "of its 30 shared" in cluster.tenure("host", "drain", 0, "--wait", "1s", check=False).stdout
+            )
+        )
+        keeper = leaver.stats().keeper_pid
+        os.kill(keeper, signal.SIGKILL)
+        wait_until(lambda: (stats := leaver.stats()) and stats.keeper_pid != keeper)
+    counts = cluster.json("host", "drain", 0)["cache"]
+    assert counts["dropped_out_of_reach"] == sum(counts.values()) == 30
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_the_next_keeper_of_a_host_that_has_just_left_doubts_deletes(tapped, member, how):
+    """A delete may have asked the heir before the parcel came, and ask this host only now."""
+    cluster, tap = tapped
+    _, manifest, (leaver, _, other) = hold_after_the_give(cluster, tap, member)
+    giving, keeper = cluster.runtime / "host-0.cache.giving", leaver.stats().keeper_pid
+    manifest.let_go()
+    leaver.close()
+    os.kill(keeper, how)
+    wait_until(lambda: not cluster.host(0)["workers"])
+    if not giving.exists():
+        pytest.skip("the keeper outlasted its doubt")
+    member(cluster, 0).stats()
+    answer = other.delete("absent")
+    assert answer is None or not giving.exists()
+    wait_until(lambda: other.delete("absent") is False)
+
+
+def test_a_host_that_stays_after_all_keeps_what_it_has_not_given(configure, member, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir, private = member(cluster, 0), member(cluster, 1), open_cache(cluster)
+    values, own = fill(leaver, "key", 30) | fill(heir, "own", 1), fill(private, "private", 3)
+    with keeper_paused(heir):
+        mark(cluster, 0)
+        wait_until(lambda: not leaver.set("probe", b""))
+        cluster.tenure("cache", "stay", "--head", 0)
+        wait_until(lambda: leaver.set("probe", b""))
+    assert not missing(heir, values) and not missing(private, own)
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_the_last_releases_values_are_passed_on_but_not_to_its_keepers(configure, member, open_cache):
+    cluster, old = start_members(configure), build(PREVIOUS) / "bin" / "tenure"
+    with contextlib.ExitStack() as stack:
+        keepers = {}
+        for head in (0, 2):
+            argv = [old, "cache", "--head", str(head), "--dir", cluster.dir]
+            keepers[head] = stack.enter_context(subprocess.Popen(argv, env=native_env()))
+            stack.callback(keepers[head].kill)
+            wait_until((cluster.runtime / f"host-{head}.cache.sock").exists)
+        leaver, heir, beside_old = (member(cluster, head) for head in range(3))
+        private, values = open_cache(cluster), fill(beside_old, "own", 1)
+        for turn in range(30):
+            values |= fill(leaver, turn, 1)
+            assert private.set(str(turn), SECRET)
+        assert leaver.stats().keeper_pid == keepers[0].pid and beside_old.stats().keeper_pid == keepers[2].pid
+        restart_keeper(cluster, leaver)
+        assert leave(cluster, 0)["passed_on"] == 30 and not missing(heir, values)
+        assert SECRET[:64] not in bytes_held_by(cluster, 1)
+        assert cluster.tenure("cache", "leave", "--head", 1, "--within", "3s", check=False).returncode == 1
+        assert beside_old.stats().values == 1
+        restart_keeper(cluster, beside_old)
+        assert leave(cluster, 1)["passed_on"] == 30 and not missing(beside_old, values)

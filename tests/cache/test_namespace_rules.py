@@ -1,0 +1,86 @@
+"""`tenure namespace set`. The cache's simulation checks the rules' bounds, also under faults."""
+
+import json
+import time
+
+import pytest
+
+from harness import BLOCK, wait_until
+from keepers import first_block
+from sharing import WAITS_FOR_HOLDERS, start_members
+from values import KIB, value_of
+
+PAGE = 256 * KIB
+
+
+def set_rules(cluster, name, *options):
+    answer = cluster.json("namespace", "set", name, *options, "--timeout", "60s")
+    return answer["limit"], answer["floor"], answer["max_age_s"]
+
+
+def members(cluster, open_cache, name):
+    return [open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True, namespace=name) for head in range(2)]
+
+
+@pytest.fixture
+def cluster(configure):
+    return start_members(configure, hosts=2, devices=2, size="128MiB")
+
+
+def test_each_rule_is_saved_and_changed_by_itself_and_a_bad_one_changes_nothing(cluster):
+    name = "modèle/" * 40
+    assert set_rules(cluster, name, "--limit", "64MiB", "--max-age", "90m") == (32 * BLOCK, None, 5400)
+    assert set_rules(cluster, name, "--floor", "32MiB") == (32 * BLOCK, 16 * BLOCK, 5400)
+    for arguments, complaint in [
+        ((name,), "--limit, --floor or --max-age"),
+        (("", "--limit", "8MiB"), "name"),
+        ((name, "--limit", "lots"), "lots"),
+        ((name, "--limit", "0"), "from 2MiB"),
+        ((name, "--max-age", "soon", "--limit", "none"), "soon"),
+        ((name, "--max-age", "0s"), "from 100ms"),
+        ((name, "--limit", "16MiB"), "above its limit"),
+        (("other", "--floor", "98MiB"), "would add up to 130"),
+    ]:
+        done = cluster.tenure("namespace", "set", *arguments, check=False)
+        assert done.returncode != 0 and complaint in done.stderr, done.stderr
+    (saved,) = json.loads(next(cluster.dir.rglob("policy.json")).read_text())["namespaces"]
+    assert name.startswith(saved["name"]) and saved["limit"]["value"] == 1024
+
+    for device in cluster.devices:
+        device.kill()
+        device.wipe_memory()
+    for device in cluster.devices:
+        device.start()
+    cluster.wait_attached()
+    assert set_rules(cluster, name, "--max-age", "none") == (32 * BLOCK, 16 * BLOCK, None)
+
+
+def test_an_expired_value_misses_on_every_host_and_is_wiped(cluster, open_cache):
+    holder, other = members(cluster, open_cache, "brief")
+    lasting = open_cache(cluster, 0, WAITS_FOR_HOLDERS, shared=True, namespace="lasting")
+    assert holder.set("earlier", b"a secret") and lasting.set("key", b"a lasting value")
+    set_rules(cluster, "brief", "--max-age", "1h")
+    assert other.get("earlier") == b"a secret"
+    set_rules(cluster, "brief", "--max-age", "500ms")
+    assert holder.set("later", b"a secret") and holder.set("unread", b"a secret")
+    expires = time.monotonic() + 0.5
+    while time.monotonic() < expires:
+        other.touch("later")
+    assert [cache.get_many(["earlier", "later"]) for cache in (other, holder)] == [[None, None]] * 2
+
+    worker, address = cluster.connect(0), first_block(cluster) * BLOCK
+    wait_until(lambda: b"a secret" not in worker.load(address, BLOCK))
+    assert b"a lasting value" in worker.load(address, BLOCK)
+
+
+def test_a_limit_holds_over_the_hosts_with_no_manager(cluster, open_cache):
+    caches = members(cluster, open_cache, "bounded")
+    set_rules(cluster, "bounded", "--limit", "16MiB")
+    for manager in cluster.managers:
+        manager.stop()
+    for head, cache in enumerate(caches):
+        for key in (f"{head}-{number}" for number in range(100)):
+            assert cache.set(key, value_of(key, PAGE))
+        assert cache.get(key) == value_of(key, PAGE)
+    wait_until(lambda: sum(cache.stats().value_bytes for cache in caches) <= 8 * BLOCK)
+    assert not caches[0].set("huge", bytes(9 * BLOCK))
