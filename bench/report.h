@@ -1,4 +1,4 @@
-// A run's results, for programs and for people. docs/contributors/benchmark.md explains each figure.
+// A run's results, for programs and for people. bench/README.md explains each figure.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -31,7 +31,7 @@ std::vector<std::vector<TraceRequest>> load_trace(const std::filesystem::path& f
   std::ifstream in(file);
   if (!in) {
     throw std::invalid_argument(fmt::format(
-        "cannot read {}; docs/contributors/workloads.md says where to get a trace", file.string()));
+        "cannot read {}; workloads/README.md says where to get a trace", file.string()));
   }
   std::vector<TraceRequest> all;
   std::string line;

@@ -1,4 +1,4 @@
-// What a workload file says. docs/contributors/workloads.md describes the format.
+// What a workload file says. workloads/README.md describes the format.
 #pragma once
 
 #include <algorithm>

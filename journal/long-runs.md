@@ -1,6 +1,6 @@
 # The long runs of version 0.1.0
 
-These are the results of the model, the long simulation and the soak at one early commit. [The verification page](../docs/contributors/verification.md) says
+These are the results of the model, the long simulation and the soak at one early commit. [The verification page](../tests/sim/README.md) says
 what each of them checks today.
 
 ## The model and the simulation

@@ -2,7 +2,7 @@
 
 **The problem.** Caches keep a pool full, and the benchmark could not insert as they do. It had no `evict=`, and its reserves worked on one machine only.
 It also hid the worst case: a claim that waited for a silent device was counted apart, so a trial whose inserts waited 5 s reported a worst second of 155 µs.
-[docs/benchmark.md](../docs/contributors/benchmark.md) has the fields.
+[docs/benchmark.md](../bench/README.md) has the fields.
 
 ## Choices
 

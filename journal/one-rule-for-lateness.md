@@ -31,7 +31,7 @@ The cache's keeper still times its own probes of the bulk path, which this rule 
 
 ## Collapse
 
-[The rules](../docs/contributors/evicting.md#under-overload) were taken away one at a time, on the simulated clock, from a quarter of `overload.toml` whose workers share 20,000 packets a second.
+[The rules](../docs/formats/evicting.md#under-overload) were taken away one at a time, on the simulated clock, from a quarter of `overload.toml` whose workers share 20,000 packets a second.
 These are single runs, and small changes move the overload's figures a lot. Take p99 in ms:
 
 | Before hosts kept to four devices | Filling | Full |

@@ -5,7 +5,7 @@ their candidates stale, and each miss added requests. The same version granted u
 
 **Method.** `placement_speed` plays workloads against real workers, a manager and devices on a simulated clock. Every figure here is one run, in round
 trips unless it has a unit. [search-options.patch](placement/search-options.patch) has each option, against the commit "Play claims with evict= on the simulated
-clock"; `SEARCH=NAME` chooses. The constants changed a little afterwards, so [the manual](../docs/contributors/placement.md#figures) differs.
+clock"; `SEARCH=NAME` chooses. The constants changed a little afterwards, so [the manual](../docs/formats/placement.md#figures) differs.
 
 ## A full hall
 

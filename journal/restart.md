@@ -29,7 +29,7 @@ The prototype timed each, with 24 GiB of small writes. These are milliseconds un
 | 1, 2 and 3 | | 140, 225, 226 |
 | All | 34, 37, 31 | 31, 73, 31 |
 
-[The memory page](../docs/contributors/timing-parts.md#a-device) has the product's figures. The lock is still the only guard: the kernel releases it after the server's last thread has run its last instruction.
+[The memory page](../tests/speed/README.md#a-device) has the product's figures. The lock is still the only guard: the kernel releases it after the server's last thread has run its last instruction.
 
 ## Stores during the count
 

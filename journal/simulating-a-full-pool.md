@@ -1,7 +1,7 @@
 # Simulating a full pool, and checks that can fail
 
 **The problem.** [The simulation](simulation.md) never dropped a claim, evicted, joined, waited, drained or removed a device, and it asked whether a refusal was true only at the end of a run.
-Four planted bugs' tests also passed on unchanged code, since real seeds failed with the same words. [docs/verification.md](../docs/contributors/verification.md) says what is checked now.
+Four planted bugs' tests also passed on unchanged code, since real seeds failed with the same words. [docs/verification.md](../tests/sim/README.md) says what is checked now.
 
 ## Choices
 

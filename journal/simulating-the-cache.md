@@ -1,6 +1,6 @@
 # The cache is simulated beneath the C library
 
-**The cache's programs run unchanged, as real processes whose threads take turns on a virtual clock. Nothing in `src/` changed for it.** [The manual](../docs/contributors/cache-simulation.md) says what a seed does.
+**The cache's programs run unchanged, as real processes whose threads take turns on a virtual clock. Nothing in `src/` changed for it.** [The manual](../tests/sim/cache/README.md) says what a seed does.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **The problem.** Most of what can go wrong in Tenure needs two or three faults within a millisecond of each other, in a
 particular order. A test on real processes meets such an order rarely, and cannot meet it again. The model tries every
 order, but of a protocol written by hand beside the code. So the real code also runs on a seeded scheduler.
-[docs/verification.md](../docs/contributors/verification.md) says what is checked; this page says why it is built as it is, and what it found.
+[docs/verification.md](../tests/sim/README.md) says what is checked; this page says why it is built as it is, and what it found.
 
 ## What it found
 

@@ -1,4 +1,4 @@
-// Memory that a device on this machine copies to and from directly. See docs/users/api.md.
+// Memory that a device on this machine copies to and from directly. See docs/reference/api.md.
 #pragma once
 
 #include <cstddef>

@@ -4,10 +4,10 @@ These figures are from virtual machines with 32 AMD EPYC cores, of which the dev
 The builds ran in turn, three times each, and a figure is the median with its range in brackets. Version 0.2.0 is commit `6871616`. [The method](#method) names each table's commit.
 
 A latency runs from when the call was due, so it includes the load generator's lateness. `noop` is the generator alone, and `echo` is the transport with a server that only replies.
-The benchmark scores a claim that is [refused with room](../../docs/contributors/benchmark.md#the-report) as 10 s, so a p99 of "10 s" means that over 1% were.
+The benchmark scores a claim that is [refused with room](../../bench/README.md#the-report) as 10 s, so a p99 of "10 s" means that over 1% were.
 
-Other pages have the figures for [separate machines](machines-0.4.0.md), [placement](../../docs/contributors/placement.md#figures), [the device](../../docs/contributors/timing-parts.md#a-device),
-[threads and Python](../../docs/contributors/timing-parts.md#python) and [the cache](../../docs/users/cache.md#speed-and-packing). [The policy's page](../../docs/contributors/shares.md#what-is-promised) says how soon shares settle.
+Other pages have the figures for [separate machines](machines-0.4.0.md), [placement](../../docs/formats/placement.md#figures), [the device](../../tests/speed/README.md#a-device),
+[threads and Python](../../tests/speed/README.md#python) and [the cache](../../docs/users/cache.md#speed-and-packing). [The policy's page](../../docs/contributors/shares.md#what-is-promised) says how soon shares settle.
 
 ## A full pool, and failing hosts
 
@@ -110,7 +110,7 @@ Overloaded, takes reach 23.7 million operations a second (22.6 to 24.0), and Val
 | `flood`, `single` | `6ff1c4a` | 0.6% | [plain.txt](plain.txt) |
 
 `2ab18c9` is of this release, and the other commits are of 0.3.0. The last two are from before idle room was lent, which changes when a full pool refuses. A virtual machine's speed changes by the hour, so compare only figures of one commit.
-[`scripts/measure.py`](../../docs/contributors/benchmark.md#repeated-runs) cut some phases short, and each file begins with its commands. For example:
+[`scripts/measure.py`](../../bench/README.md#repeated-runs) cut some phases short, and each file begins with its commands. For example:
 
 ```sh
 scripts/setup bench && make && export PATH=$PATH:$PWD/.tools/bin

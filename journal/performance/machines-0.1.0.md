@@ -5,7 +5,7 @@ and an 8-core machine's tunnels fill long before its device does. So latencies h
 how much. Machines differ in speed by up to a factor of 2. Each figure is one run unless it says otherwise.
 
 Clusters were written by [`tenure init`](../../docs/operators/deploying.md), with encryption on, and loaded with
-[`tenure-bench --hosts` and `--merge`](../../docs/contributors/benchmark.md#on-separate-machines). Counts of processes are of daemons and workers.
+[`tenure-bench --hosts` and `--merge`](../../bench/README.md#on-separate-machines). Counts of processes are of daemons and workers.
 Runs marked † are of code without [the spreading of workers' choices](../scale-out.md#workers-raced-for-the-same-segments).
 
 | Target | Measured | |
@@ -92,7 +92,7 @@ did the sweep. Give them fast links: between them they read each device's table.
 
 ## The history check
 
-[The history check](../../docs/contributors/history-check.md#on-separate-machines) ran twice on 9 machines of 1 core: 5 hosts, 2 devices and 2 managers. In each run's 170 s,
+[The history check](../../tests/history/README.md#on-separate-machines) ran twice on 9 machines of 1 core: 5 hosts, 2 devices and 2 managers. In each run's 170 s,
 hosts were cut off, both ways and one way, were paused and lost power; devices were paused, killed, cut off, wiped and lost power; agents, managers
 and workers were killed or paused; and hosts were fenced, banned and given a quota. The code is that of commit `e981190`.
 

@@ -69,7 +69,7 @@ Cores are not the limit. A worker can take no more than its reserve while it awa
 
 ## The history check
 
-[The history check](../../docs/contributors/history-check.md#on-separate-machines) ran with `--inserts` on 9 machines of 2 cores: 5 hosts, 2 devices and 2 managers. In 160 s and 17 faults,
+[The history check](../../tests/history/README.md#on-separate-machines) ran with `--inserts` on 9 machines of 2 cores: 5 hosts, 2 devices and 2 managers. In 160 s and 17 faults,
 hosts and devices lost power, were paused and were cut off, a manager lost power, workers were killed, and a host was fenced. `--skew` was 50 ms.
 
 Its 846,241 calls exercised 57 of the 163 rules, and all of those held.

@@ -9,7 +9,7 @@ the older and slower family 25, or †, which is that too while other guests kep
 ## Claims
 
 64 hosts on 8 TiB, at 200,000 operations/s over TCP unless the row says otherwise. A claim's latency runs from when it was
-due. `echo` is the transport with nothing behind it, and `noop` the load generator alone: see [the benchmark](../../docs/contributors/benchmark.md).
+due. `echo` is the transport with nothing behind it, and `noop` the load generator alone: see [the benchmark](../../bench/README.md).
 
 | Measure | Tenure | Beside | Target | Result | Job |
 |---|---|---|---|---|---|
@@ -43,7 +43,7 @@ The older processor gives longer tails, and a disturbed machine far longer. Thes
 | `--server-cores 0` † | 3.5 ms | 4.8 ms | 2.5 ms | 4.9 million |
 | `--encrypt` † | 2.0 ms | 2.4 ms | 1.8 ms | 6.8 million |
 
-[Placement](../../docs/contributors/placement.md#figures) has the figures for a pool that is nearly full.
+[Placement](../../docs/formats/placement.md#figures) has the figures for a pool that is nearly full.
 
 ## Reserves
 
@@ -128,7 +128,7 @@ Placement was tuned on a workload much like `full.toml`, and on `wide.toml`.
 | `wide.toml`: 96 hosts, 2 devices, a tenth of claims contiguous | p99 at 150,000/s | 0.7 ms (0.4 to 2.3) | 1.2 ms (0.7 to 1.8) | within the noise |
 | | Operations/s at depth 8 | 1.24 million (1.20 to 1.26) | 1.33 million (1.25 to 1.38) | 7% more; 8% **fewer** on a quiet machine |
 
-- The p99s are of grants. At the brim part of that gain comes from [refusing the last 0.3%](../../docs/contributors/placement.md#refusals), which `baseline` went on searching for.
+- The p99s are of grants. At the brim part of that gain comes from [refusing the last 0.3%](../../docs/formats/placement.md#refusals), which `baseline` went on searching for.
 - [On a quiet machine](baseline-quiet.txt) the gains in throughput, in the table's order, are 26%, 30%, 4.8 times, none and 2.6 times, and
   the p99s of `hot.toml` and `wide.toml` are under 0.4 ms for both.
 - Short contiguous claims take [more round trips](../placement.md#short-runs-cost-more-round-trips-than-at-the-baseline) than at `baseline`. On `shelf.toml`

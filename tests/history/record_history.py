@@ -1,4 +1,4 @@
-"""Records one machine's part of a history, on a running cluster. See docs/contributors/history-check.md."""
+"""Records one machine's part of a history, on a running cluster. See tests/history/README.md."""
 
 import argparse
 import itertools

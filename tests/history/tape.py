@@ -1,4 +1,4 @@
-"""Writes one process's part of a history. docs/contributors/history-check.md has the format."""
+"""Writes one process's part of a history. tests/history/README.md has the format."""
 
 import asyncio
 import contextlib

@@ -2534,7 +2534,7 @@ def test_the_good_telling_passes_and_the_bad_one_is_caught(name, function):
 
 def test_every_promise_has_a_story_and_is_in_the_docs(pytestconfig):
     assert {each.values[0] for each in STORIES} == set(all_promises())
-    page = (pytestconfig.rootpath / "docs/contributors/history-promises.md").read_text()
+    page = (pytestconfig.rootpath / "tests/history/promises.md").read_text()
     assert not [name for name in all_promises() if f"`{name}`" not in page]
 
 

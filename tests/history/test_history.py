@@ -1,4 +1,4 @@
-"""Records a cluster under load and faults, and checks the history. See docs/contributors/history-check.md."""
+"""Records a cluster under load and faults, and checks the history. See tests/history/README.md."""
 
 import functools
 import json

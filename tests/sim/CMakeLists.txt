@@ -1,4 +1,4 @@
-# The model, the simulation and the planted bugs: see docs/contributors/verification.md.
+# The model, the simulation and the planted bugs: see tests/sim/README.md.
 
 add_library(tenure_seeds STATIC runner.cc scheduler.cc)
 target_link_libraries(tenure_seeds PUBLIC tenure_base fmt::fmt nlohmann_json::nlohmann_json)

@@ -1,5 +1,5 @@
 // Finds free blocks of one kind in a device's summaries: which ranges to load, and what their bytes say.
-// docs/contributors/placement.md gives the whole picture.
+// docs/formats/placement.md gives the whole picture.
 //
 // Small claims keep to the lowest free blocks, and all others to those above, so that long stretches stay
 // free. Within its part each search starts at random, so that parties seldom see the same blocks.

@@ -1,4 +1,4 @@
-// An offer's record in its receiver's inbox. docs/contributors/offers.md has the protocol; OfferState has the
+// An offer's record in its receiver's inbox. docs/formats/offers.md has the protocol; OfferState has the
 // guard's rules.
 //
 // A reader takes the state first, then the body, and then acts by a CAS of that state: only the CAS proves

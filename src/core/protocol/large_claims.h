@@ -1,4 +1,4 @@
-// What workers and managers agree on about large claims that wait. See docs/contributors/placement.md.
+// What workers and managers agree on about large claims that wait. See docs/formats/placement.md.
 #pragma once
 
 #include "core/protocol/fair_records.h"
