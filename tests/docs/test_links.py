@@ -4,6 +4,8 @@ import re
 
 from harness import ROOT
 
+BESIDE_CODE = ["bench", "examples", "tests", "workloads"]
+
 
 def prose(page):
     return re.sub(r"(?ms)^ *```.*?^ *```$", "", page.read_text())
@@ -19,7 +21,8 @@ def anchors(page):
 
 def test_no_link_is_broken():
     broken = []
-    for page in [ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md")]:
+    beside_code = [page for folder in BESIDE_CODE for page in (ROOT / folder).rglob("*.md")]
+    for page in [ROOT / "README.md", ROOT / "CHANGELOG.md", *ROOT.glob("docs/**/*.md"), *beside_code]:
         for path, anchor in re.findall(r"\]\(([\w./-]*)(?:#([^)]*))?\)", prose(page)):
             target = page.parent / path if path else page
             if not target.exists() or (anchor and anchor not in anchors(target)):
