@@ -77,7 +77,7 @@ This is what was known at first. The checks of 63, 64 and 21 have since been [me
 | 21 and 91, in the first pass | `metrics-count-calls` and `totals-add-up` | Faults of the check: [one](bugs/the-history-check-blamed-a-shared-scrape.md) and [the other](bugs/the-history-check-missed-a-waiting-drain.md). Neither recurred |
 | 23 and 52, in the first pass | Some rules were never judged | Probably stalls. Both have passed since |
 
-[The rules](../docs/contributors/shares.md#when-a-claim-may-be-refused) let a share bind such a host while another like it has steady demand, and `refusals-have-grounds` passed. The two checks never allow that, since the workload pauses for 0.5 s in every 2.
+[The rules](../docs/contributors/room.md#when-a-claim-may-be-refused) let a share bind such a host while another like it has steady demand, and `refusals-have-grounds` passed. The two checks never allow that, since the workload pauses for 0.5 s in every 2.
 But one worker goes on through each pause, and both failures came within 2 s of the moment when such a worker would turn steady if its next pause went unseen. Records that are 250 ms apart can show that pause as under 0.3 s.
 This is inferred: the history does not have the workers' flags. The rule is as in 0.4.0. **Wrong guess:** that a waiting claim had bridged the pause. In seed 61, one did.
 

@@ -17,4 +17,4 @@ The newcomer's blocks after 10 s on the simulated clock, before and after:
 | 4 | 2,020, 2,020 | 200, 1,960 | 120, 1,980 | 120, 1,920 |
 | 16 | 20, 1,940 | 40, 1,880 | 0, 1,800 | 0, 1,320 |
 
-What the last figure lacks is crumbs. They are less than one claim for each device, which is what [the promise](../../docs/contributors/shares.md#what-is-promised) allows.
+What the last figure lacks is crumbs. They are less than one claim for each device, which is what [the promise](../../docs/contributors/room.md#what-is-promised) allows.

@@ -13,6 +13,6 @@ The pages' other disagreements about shares are settled.
 
 | They said | Now |
 |---|---|
-| Nine tenths of a share within 3 s, or less than that and after 10 s | Both hold, the history check judges both, and [one page](../../docs/contributors/shares.md#what-is-promised) has both |
+| Nine tenths of a share within 3 s, or less than that and after 10 s | Both hold, the history check judges both, and [one page](../../docs/contributors/room.md#what-is-promised) has both |
 | A host below its share is not asked to make room for those above theirs, yet any listener may be asked to move blocks | Blocks are moved only for a claim that fits its own share |
 | `full` only under 0.3% free, or under 1/128 on a slow link | [The 1/128 is gone](full-on-an-old-count.md) |

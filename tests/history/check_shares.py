@@ -68,7 +68,7 @@ def most_held(case, head, start, end):
 
 
 def steady_demand(case):
-    """When each worker's may have been steady, by docs/contributors/shares.md."""
+    """When each worker's may have been steady, by docs/contributors/room.md."""
     found = {}
     for process, calls in case.derive(asks_by_process).items():
         times = [(call.start, min(call.end, process.last_seen + 1), call.wait) for call in calls]

@@ -1,4 +1,4 @@
-// Every refusal and every eviction needs one of the grounds in docs/contributors/shares.md. They are judged
+// Every refusal and every eviction needs one of the grounds in docs/contributors/room.md. They are judged
 // whenever no fault is recent, since a worker may be slow to learn that one is over.
 #pragma once
 
