@@ -171,4 +171,4 @@ On the newer processor the eased refusals took 0.22 to 0.26 ms. The old code gav
 On 256 GiB over 4 devices with 24 workers, most 1 GiB claims are refused with room while demand swings. A map showed about eight segments on each device
 over half free and none empty: they drain, but the swing returns before their last blocks go. Filling segments with 32 or 16 free first while empty ones are
 short, in place of 96, cut those refusals from 659 to 524 and 490, and did nothing for `runs.toml`. It was not kept. Holders that
-[answer requests to defragment](../docs/users/extents.md#defragmentation) are the cure, and the benchmark's workers ignore them.
+[answer requests to defragment](../docs/reference/extents.md#defragmentation) are the cure, and the benchmark's workers ignore them.

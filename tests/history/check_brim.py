@@ -192,7 +192,7 @@ def first_groups(case, call, device):
 
 
 def kept_for_runs(case, call, free):
-    """The most free blocks in one place for each worker, as docs/users/extents.md lets managers keep."""
+    """The most free blocks in one place for each worker, as docs/reference/extents.md lets managers keep."""
     if covers(case.excuses.managers_surely_out(), call.earliest - PLACE_STAYS, call.latest):
         return 0
     sizes = defaultdict(int)
