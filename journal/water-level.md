@@ -1,6 +1,6 @@
 # One water level
 
-This replaces [fair shares](fair-shares.md) and the rules of [the last blocks](the-last-blocks.md). [Policy](../docs/operators/policy.md#fair-shares) has the rule as it stands.
+This replaces [fair shares](fair-shares.md) and the rules of [the last blocks](the-last-blocks.md). [Policy](../docs/reference/policy.md#fair-shares) has the rule as it stands.
 
 **Problem.** In 0.2.0 a planner asked for blocks, the guard enforced ceilings, and each worker had four predicates of its own for "no room". They disagreed. A waiting
 claim of 16 GiB cost up to 46 times its size, or was never granted. One ordinary worker emptied every other host's cache. Weighted hosts gave back four times the pool before they

@@ -1,4 +1,4 @@
-"""How many free blocks a refusal may pass over. docs/operators/policy.md says when a claim may be refused."""
+"""How many free blocks a refusal may pass over. docs/formats/shares.md says when a claim may be refused."""
 
 import bisect
 from collections import defaultdict

@@ -66,7 +66,7 @@ def test_a_machine_with_a_whole_pool_on_huge_pages_reboots_promptly(guest):
     """Its agent starts the keeper, which so belongs to no unit."""
     machines = [word for kind in ("device", "manager", "host") for word in (f"--{kind}", "guest")]
     run(TENURE, "init", "--dir", guest.share / "rack", "--size", "1GiB", "--share-cache", *machines)
-    manual = (ROOT / "docs/operators/memory.md").read_text().partition("## Huge pages")[2]
+    manual = (ROOT / "docs/reference/memory.md").read_text().partition("## Huge pages")[2]
     reserve, settings = re.findall(r"(?s)```.*?\n(.*?)```", manual)[:2]
     file = guest.share / "rack/machines/guest/cluster.toml"
     file.write_text(file.read_text().replace("[[device]]\n", settings.replace("64GiB", "128MiB")))

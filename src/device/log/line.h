@@ -1,4 +1,4 @@
-// A record as one line of `tenure log`. docs/operators/log-and-audit.md lists the fields.
+// A record as one line of `tenure log`. docs/reference/log.md lists the fields.
 #pragma once
 
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-// Keeps a device's grants to the blocks that its budget backs in full. See docs/operators/memory.md.
+// Keeps a device's grants to the blocks that its budget backs in full. See docs/reference/memory.md.
 #pragma once
 
 #include "device/memory/census.h"

@@ -1,4 +1,4 @@
-// Works out how much memory a running device can count on. See docs/operators/memory.md.
+// Works out how much memory a running device can count on. See docs/reference/memory.md.
 #pragma once
 
 #include "core/base/cgroup.h"
