@@ -2,7 +2,7 @@
 
 This follows [the first design](cache.md), whose permits, packing and probes are kept. Unless a figure says otherwise, it is from a shared
 32-core virtual machine with a load average of 10 to 60 from other work, so only figures from the same run can be compared.
-[The cache's page](../docs/users/cache.md#speed-and-packing) has the current figures.
+[The cache's page](../docs/reference/cache.md#speed-and-packing) has the current figures.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-"""Simulates how often a host's cache hits, by how requests are routed. docs/users/cache.md has the method.
+"""Simulates a host cache's hits, by how requests are routed. docs/reference/cache.md has the method.
 
 The trace is `conversation_trace.jsonl`, which the Mooncake authors published with their FAST'25 paper:
 kvcache-ai/Mooncake, FAST25-release/traces/, Apache-2.0.

@@ -7,7 +7,7 @@ A latency runs from when the call was due, so it includes the load generator's l
 The benchmark scores a claim that is [refused with room](../../bench/README.md#the-report) as 10 s, so a p99 of "10 s" means that over 1% were.
 
 Other pages have the figures for [separate machines](machines-0.4.0.md), [placement](../../docs/formats/placement.md#figures), [the device](../../tests/speed/README.md#a-device),
-[threads and Python](../../tests/speed/README.md#python) and [the cache](../../docs/users/cache.md#speed-and-packing). [The policy's page](../../docs/contributors/room.md#what-is-promised) says how soon shares settle.
+[threads and Python](../../tests/speed/README.md#python) and [the cache](../../docs/reference/cache.md#speed-and-packing). [The policy's page](../../docs/contributors/room.md#what-is-promised) says how soon shares settle.
 
 ## A full pool, and failing hosts
 
