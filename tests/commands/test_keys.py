@@ -72,7 +72,7 @@ systemctl() { :; }
 @pytest.mark.release_only  # the copy of the program must run by itself
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as two users")
 def test_the_runbooks_copy_leaves_keys_that_the_devices_user_can_read():
-    rotating = (ROOT / "docs" / "runbook.md").read_text().partition("## Rotating keys")[2]
+    rotating = (ROOT / "docs/operators/keys.md").read_text().partition("## Rotate the keys")[2]
     steps = re.search(r"```sh norun\n(.*?)```", rotating, re.S)[1]
     with tempfile.TemporaryDirectory() as scratch, socket.create_server(("127.0.0.1", 0)) as free:
         top = Path(scratch)

@@ -177,7 +177,7 @@ scp() { local at=${2#root@}; cp -p "${at%%:*}"/${at#*:/var/lib/tenure/} "$3"; }
 
 @pytest.mark.parametrize("miss", [miss_a_replacement, miss_a_rotations_start, rotate_to_the_end])
 def test_the_runbook_restores_an_admin_folder_that_can_rotate(start_rack, miss):
-    section = (ROOT / "docs" / "runbook.md").read_text().partition("## Backing up the admin folder")[2]
+    section = (ROOT / "docs/operators/keys.md").read_text().partition("## Back up the admin folder")[2]
     for said, meant in {"rack": "admin", "pool-a": "d0", "ctl-a": "m0", "gpu-{01..64}": "h0"}.items():
         section = section.replace(said, meant)
     back_up, restore = re.findall(r"```sh norun\n(.*?)```", section, re.S)[:2]

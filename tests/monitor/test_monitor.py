@@ -247,7 +247,7 @@ def test_every_metric_is_well_named_and_documented(configure, open_cache):
         text = get(wait_ready(address(cluster, section)), "/metrics")[1]
         run("promtool", "check", "metrics", input=text)
         exported |= {line.split()[2] for line in text.splitlines() if line.startswith("# TYPE")}
-    rows = (ROOT / "docs/operators/monitoring.md").read_text().splitlines()
+    rows = (ROOT / "docs/reference/metrics.md").read_text().splitlines()
     assert exported == {row.split("`")[1] for row in rows if row.startswith("| `tenure_")}
 
 
