@@ -19,6 +19,7 @@ from faults import paused
 from fixtures import run_with_own_mounts
 from harness import TENURE, is_kept, is_running, kept_claim, native_env, remove_live, run, wait_until, watch
 from monitoring import address, get
+from remote import pause
 from supervised import copy_without_log, end_supervisor, pids
 
 
@@ -162,6 +163,7 @@ def test_an_empty_memory_file_of_another_user_is_refused(configure):
 ON_A_FULL_TMPFS = """
 import os, sys
 from harness import Cluster, is_kept, kept_claim, run
+from remote import pause
 from supervised import end_supervisor
 run("mount", "-t", "tmpfs", "-o", "size=128m", "none", "/dev/shm")
 cluster = Cluster(sys.argv[1], size="1GiB")
@@ -401,6 +403,7 @@ def test_up_reads_its_configuration_again_although_its_time_and_size_are_the_sam
 ON_A_READ_ONLY_DISK = """
 import os, signal, sys
 from harness import Cluster, is_kept, kept_claim, run, wait_until, watch
+from remote import pause
 from supervised import pids
 cluster = Cluster(sys.argv[1], size="1GiB")
 try:
@@ -484,6 +487,30 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
 
     cluster.tenure("ban", 1, "--timeout", "60s")
     assert all(map(is_kept, claims))
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("reads", ["the other's text", "nonsense"])
+def test_up_leaves_alone_a_cluster_that_takes_its_folders_path_in_mid_reading(configure, tmp_path, reads):
+    """A pipe holds `up` between its look at where its folder is and its reading of the file."""
+    cluster, other = configure().up(), configure()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claim, old = kept_claim(cluster.connect(0)), pids(cluster)
+    path, cluster.dir = cluster.dir, tmp_path / "elsewhere"
+    copy_without_log(path, cluster.dir)
+    for pid in old:  # they read the file too; `up` resumes them to stop them
+        pause(pid)
+    os.mkfifo(path / "pipe")
+    with (path / "pipe").replace(path / "cluster.toml").open("w") as pipe:
+        remove_live(path)
+        other.dir = other.dir.rename(path)
+        pipe.write("?" if reads == "nonsense" else (path / "cluster.toml").read_text())
+    wait_until(lambda: not any(map(is_running, old)))
+    with tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60) as worker:
+        assert is_kept(kept_claim(worker))
+    assert str(other.runtime) in (path / ".runtime").read_text()
+    assert is_kept(claim)
+    cluster.tenure("ban", 1, "--timeout", "60s")
 
 
 @pytest.mark.release_only

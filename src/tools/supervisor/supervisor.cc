@@ -104,6 +104,12 @@ Found find_config(std::span<const Path> places, const Path& stand_in) {
   return {};
 }
 
+// Where an open folder is now. Once it has been deleted, that is a path at which nothing stands.
+Path place_of(int folder) {
+  std::error_code gone;
+  return std::filesystem::read_symlink(path_of(folder), gone);
+}
+
 // A daemon must start although the folder's disk is full or read-only.
 Path writable_output(const Path& dir, const Path& runtime, DaemonId daemon) {
   Path file = output_file(dir, daemon);
@@ -229,13 +235,13 @@ void Supervisor::stop_each(const std::function<bool(DaemonId)>& is_chosen) const
 
 void Supervisor::follow_config(Instant now) {
   if (now < next_reading_) return;
-  std::error_code gone;
-  const Path held = std::filesystem::read_symlink(path_of(folder_.get()), gone);
+  const Path held = place_of(folder_.get());
   const std::array places = {held, config_.dir, cluster::home_of(default_runtime_, accounts_)};
   const bool was_usable = std::exchange(folder_is_usable_, false);
   try {
     Found found = disk_.run([places, stand_in = stand_in_.dir()] { return find_config(places, stand_in); });
-    if (found.dir.empty()) return;
+    // If the folder has left meanwhile, the text may be that of another, which has taken its path.
+    if (found.dir.empty() || place_of(folder_.get()) != held) return;
     if (!was_usable || found.dir != held || held != config_.dir || found.text != text_) {
       if (found.dir != held) take_hold_of(found.dir, found.text);
       switch_to(disk_.run([found, before = config_.dir, runtime = default_runtime_] {
@@ -295,8 +301,9 @@ void Supervisor::restore_runtime_folder(Instant now) {
   if (now < next_look_ || config_.dir == stand_in_.dir()) return;
   next_look_ = now + kLookInterval;
   try {
-    const bool was_gone = disk_.run([dir = config_.dir, runtime = default_runtime_] {
+    const bool was_gone = disk_.run([dir = config_.dir, folder = folder_.get(), runtime = default_runtime_] {
       if (cluster::are_pids_published(dir) || !exists(dir / cluster::kConfigFile)) return false;
+      if (place_of(folder) != dir) return false;  // those answers may be about another cluster
       if (!exists(runtime)) spdlog::warn("{} was removed; making it again", runtime.string());
       cluster::make_runtime_folder({.dir = dir, .runtime = runtime});
       cluster::tie_runtime_folder(dir, runtime);
