@@ -5,9 +5,9 @@
 //     late, since to leave one for another would only add work.
 //  2. A device is late once a reply is overdue, both for that device and for the congestion. One that refuses
 //     connections is late before any more victims are chosen.
-//  3. While another device is prompt, it stays late until it answers with no stall. One stall
-//  may be chance,
-//     but after two it must do so for a while. Any answer will do if an insert would otherwise be refused.
+//  3. While another device is prompt, it stays late until it answers with no stall. One stall may be
+//     chance, but after two it must do so for a while. Any answer will do if an insert would otherwise be
+//     refused.
 //  4. A stall is an overdue wait that the device's queue time does not explain, or three times that for any
 //     cause. So one that is merely crowded keeps its part of the load, and one that keeps pausing does not.
 #pragma once
