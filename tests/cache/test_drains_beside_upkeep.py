@@ -12,7 +12,7 @@ import pytest
 
 import tenure
 from faults import paused
-from harness import BLOCK, TENURE, native_env, wait_until, watch
+from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, first_host_no_member, start_members, start_sharing, trap_manifest
 from values import KIB, value_of
@@ -275,6 +275,7 @@ def test_only_what_an_heir_still_holds_counts_as_passed_on(configure, open_cache
             cluster.tenure("fence", 1)
             await_loss(cluster, 1)
         elif fault == "gone":
+            pause(pid)  # its capacity ends with its user, and it would take the other values
             heir.close()
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: not cluster.host(1)["workers"])
