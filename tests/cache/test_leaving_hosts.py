@@ -18,7 +18,7 @@ from keepers import keeper_paused, restart_keeper, stop_keeper
 from releases import PREVIOUS, build
 from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing, trap_frame, trap_manifest
 from values import KIB, spawn_user, value_of
-from wiretap import Wiretap
+from wiretap import OPS, Trap, Wiretap
 
 ODD = 200_000  # so that values lie across the ends of blocks
 SECRET = b"no other host may see this. " * 2000
@@ -541,7 +541,18 @@ def test_the_next_keeper_of_a_host_that_has_just_left_doubts_deletes(tapped, mem
     wait_until(lambda: not cluster.host(0)["workers"])
     if not giving.exists():
         pytest.skip("the keeper outlasted its doubt")
-    member(cluster, 0).stats()
+    listeners = set()
+
+    def follows_a_keepers_listen(link, frame):
+        if link.head == 0 and frame[4] == OPS["listen"] and not any(frame[8:]):
+            listeners.add(link)
+            return False
+        return link in listeners
+
+    tap.traps.append(request := Trap(follows_a_keepers_listen, 0, 0))
+    member(cluster, 0)
+    request.wait()  # so it is on the roll
+    request.let_go()
     answer = other.delete("absent")
     assert answer is None or not giving.exists()
     wait_until(lambda: other.delete("absent") is False)

@@ -10,7 +10,7 @@ import time
 HELLO, PROOF = 88, 32 + 112 + 8  # with its greeting, and the whole offer of this release
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
 LETTERS = 4  # a link's purpose
-OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5, "sweep": 13, "letter": 16}
+OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5, "sweep": 13, "listen": 15, "letter": 16}
 
 
 class Trap:
