@@ -274,9 +274,14 @@ def test_a_host_that_chose_its_heir_before_another_left_chooses_again(configure,
         proposal = trap_frame(tap, "letter", struct.pack("<2Q", 5, 3))
         mark(cluster, 0)
         proposal.wait()
-        with keeper_paused(caches[0]):
-            assert leave(cluster, 1)["passed_on"] == 1
-            proposal.let_go()
+        with contextlib.ExitStack() as stack:
+            with keeper_paused(caches[0]):
+                assert leave(cluster, 1)["passed_on"] == 1
+                stack.enter_context(keeper_paused(caches[3]))  # or its refusal would meet an old bid
+                proposal.let_go()
+                bid = trap_frame(tap, "letter", struct.pack("<Q", 6), head=2)
+            bid.wait()
+            bid.let_go()
         leave(cluster, 0)
         assert [len(missing(caches[2], each)) for each in values] == [1, 1, 0, 0]
 
