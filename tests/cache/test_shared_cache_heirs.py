@@ -33,7 +33,8 @@ def test_a_deleted_value_does_not_come_back_from_the_heir_of_a_killed_keeper(mem
     deleters = {"here": heir, "there": other}
     assert all(leaver.set_many(dict.fromkeys(deleters, bytes(SIZE)))) and heir.set("own", b"value")
     manifest = trap_manifest(tap)
-    cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    with keeper_paused(leaver):  # a command that finds the block given waits for the counts
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
     manifest.wait()
     with tap.condition("no requests", "worker", head=1, purpose=0):  # so it cannot accept
         # Its bid, once it has the 2 values' manifest.
