@@ -17,6 +17,8 @@ HOSTS = 4
 SMALL = range(128 * KIB, 640 * KIB + 1, 128 * KIB)  # so that no gap is too short to use
 WHOLE_BLOCKS = [BLOCK]
 CLEARLY_OLDER = 0.5  # seconds, which is more than a letter takes
+LEAVERS_BYTES = 32 * BLOCK  # at most, as the drains begin
+LATE_SETS = 20  # of each leaver, any of which may come before its drain
 
 
 @dataclass
@@ -60,7 +62,7 @@ def drain_under_load(cluster, ledger, rng, leavers, readers):
         return cluster.json(*what, "--wait", "100s").get("cache") or {}
 
     def write(head, rng):
-        for _ in range(20):
+        for _ in range(LATE_SETS):
             ledger.set(head, rng)
             ended.wait(rng.random() / 10)
 
@@ -101,8 +103,10 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
     stayers = [head for head in range(HOSTS) if head not in leavers]
     capacities = {head: rng.randint(2, 12) * BLOCK for head in stayers}
     one_has_room = seed % 2 == 0
+    fills = dict.fromkeys(leavers, LEAVERS_BYTES) | capacities
     if one_has_room:
-        capacities[stayers[0]] = 128 * BLOCK
+        fills[stayers[0]] = 128 * BLOCK
+        capacities[stayers[0]] = fills[stayers[0]] + leaving * (LEAVERS_BYTES + LATE_SETS * BLOCK)
     caches = [
         open_cache(cluster, head, shared=True, timeout=WAITS_FOR_HOLDERS, capacity=capacities.get(head))
         for head in range(HOSTS)
@@ -110,7 +114,7 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
     ledger = Ledger(caches, sizes)
     for _ in range(3):
         for head in [*range(HOSTS), *rng.choices(range(HOSTS), [rng.random() for _ in caches], k=60)]:
-            if ledger.bytes_of(head) + largest <= capacities.get(head, 32 * BLOCK):
+            if ledger.bytes_of(head) + largest <= fills[head]:
                 assert ledger.set(head, rng)
         time.sleep(CLEARLY_OLDER)
 
