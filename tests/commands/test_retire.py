@@ -69,6 +69,15 @@ def test_a_device_is_drained_and_removed_under_load(configure, transport, gone):
     assert cluster.json("device", "add", "--size", "1GiB")["first_block"] == 3 * EACH
 
 
+def test_a_drain_that_waits_for_an_added_device_says_so_and_does_not_advise_force(configure):
+    cluster = configure(size="2GiB", devices=2).start()
+    claim = cluster.connect(0).claim()
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    done = cluster.tenure("device", "drain", device_of(claim), "--wait", "1s", check=False)
+    assert done.returncode == 1
+    assert "an added device has yet to start" in done.stdout and "--force" not in done.stdout
+
+
 def test_a_drain_outlasts_the_devices_memory_until_it_is_undone(configure):
     cluster = configure(size="2GiB", devices=2).start()
     cluster.tenure("device", "drain", 1)

@@ -219,11 +219,12 @@ int drain(const Common& common, const DeviceFlags& flags) {
         fmt::format("device {} grants claims again: its drain was ended meanwhile", device.index()));
   }
   const bool is_empty = heads.held() == 0;
-  const std::string state = is_empty ? "is empty."
-                                     : fmt::format(
-                                           "{} blocks are still held on it. Wait longer, or take them with "
-                                           "`tenure device remove {} --force`.",
-                                           heads.held(), device.index());
+  const std::string advice =
+      holds_off
+          ? "Nothing moves while an added device has yet to start: start that one, or remove it."
+          : fmt::format("Wait longer, or take them with `tenure device remove {} --force`.", device.index());
+  const std::string state =
+      is_empty ? "is empty." : fmt::format("{} blocks are still held on it. {}", heads.held(), advice);
   const control::PoolStatus after = device.status();
   const DrainCost cost = cost_of_device_drain(earlier, device.reports(after), after);
   report(common,
