@@ -394,7 +394,9 @@ def test_a_full_pools_drain_keeps_its_values_on_a_device_throughout(configure, m
         start_sharing(cluster)
         leaver, heir = member(cluster, 0), member(cluster, 1)
         values = fill(leaver, "key", 4, BLOCK)
-        with cluster.connect(2).claim(8, wait=True, timeout=30):
+        # The next heir, whose blocks make host 1 the first choice.
+        own = fill(member(cluster, 2), "own", 3, BLOCK) if then == "the heir is drained" else {}
+        with cluster.connect(2).claim(8 - len(own), wait=True, timeout=30):
             manifest = trap_manifest(tap)
             cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
             manifest.wait()
@@ -405,7 +407,6 @@ def test_a_full_pools_drain_keeps_its_values_on_a_device_throughout(configure, m
         elif then == "the heir restarts":
             restart_keeper(cluster, heir)
         else:
-            fill(member(cluster, 2), "own", 1)
             cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
         manifest.let_go()
         for head in {"it is called off": [], "the heir restarts": [0], "the heir is drained": [1, 0]}[then]:
