@@ -84,3 +84,25 @@ def test_a_limit_holds_over_the_hosts_with_no_manager(cluster, open_cache):
         assert cache.get(key) == value_of(key, PAGE)
     wait_until(lambda: sum(cache.stats().value_bytes for cache in caches) <= 8 * BLOCK)
     assert not caches[0].set("huge", bytes(9 * BLOCK))
+
+
+def test_a_floor_above_its_hosts_share_outlasts_floods_and_yields_to_a_claim(cluster, open_cache):
+    set_rules(cluster, "kept", "--floor", "96MiB")
+    kept = open_cache(cluster, 0, WAITS_FOR_HOLDERS, shared=True, namespace="kept")
+    flood = open_cache(cluster, 1, WAITS_FOR_HOLDERS, shared=True, namespace="flood")
+    keys = [str(number) for number in range(48 * BLOCK // PAGE)]
+    for key in keys:
+        assert kept.set(key, value_of(key, PAGE))
+
+    for _ in range(3):
+        evictions = flood.stats().evictions
+        for seconds in 0, 1:  # until it is full, and then for some of the managers' rounds
+            end = time.monotonic() + seconds
+            while flood.stats().evictions == evictions or time.monotonic() < end:
+                flood.set(str(time.monotonic_ns()), bytes(PAGE))
+        assert (kept.stats().evictions, sum(kept.exists_many(keys))) == (0, len(keys))
+        flood.clear()
+        wait_until(lambda: flood.stats().claimed_bytes == 0)
+
+    with cluster.connect(1).claim(24, wait=True, timeout=60):
+        assert kept.stats().evictions > 0

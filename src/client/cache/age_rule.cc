@@ -1,7 +1,6 @@
 #include "client/cache/age_rule.h"
 
 #include <algorithm>
-#include <bit>
 #include <vector>
 
 #include "core/protocol/fair_records.h"
@@ -34,19 +33,7 @@ constexpr unsigned kMostDoublings = 6;
 constexpr uint64_t kStepsInLimit = 64;  // for each member
 constexpr uint64_t kLeastStep = kBlockBytes / 2;
 constexpr uint64_t kMostLent = 4;  // one part in so many at a time, since the rest may not be the coldest
-constexpr int kFractionBits = 10;
-constexpr int kMostShift = 36;
 constexpr uint64_t kMostIdleMs = uint64_t{1} << 40;
-
-uint16_t packed(uint64_t number) {
-  const int shift = std::max(static_cast<int>(std::bit_width(number)) - kFractionBits - 1, 0);
-  return (shift << kFractionBits) + ((number + (uint64_t{1} << shift) - 1) >> shift);
-}
-
-uint64_t unpacked(uint16_t code) {
-  const int shift = std::max((code >> kFractionBits) - 1, 0);
-  return static_cast<uint64_t>(code - (shift << kFractionBits)) << std::min(shift, kMostShift);
-}
 
 uint64_t part_of(uint64_t bytes, uint64_t own, uint64_t all) {
   return static_cast<uint64_t>(static_cast<double>(bytes) * static_cast<double>(own) /

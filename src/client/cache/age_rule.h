@@ -24,7 +24,7 @@ struct AgeAdvice {
 AgeAdvice advise(const AgeReport& own, std::span<const AgeReport> others);
 
 // The same within one namespace: what exceeds its limit, or lies above its floor, is with the coldest
-// members. A Stake's numbers have 11 significant bits, and are rounded up.
+// members.
 Stake stake_of(uint64_t bytes, Duration idle);
 
 struct Stakeholder {

@@ -18,11 +18,7 @@ constexpr Duration kPackingMayDelay = 200ms;        // that quarter, as when a d
 constexpr BlockCount kMostInGaps = 4;               // one part in so many of its blocks
 constexpr Duration kPackAgainAfter = 1s;            // since each try walks the index
 constexpr BlockCount kMostlyKept = 2;               // one part in so many of its blocks
-constexpr BlockCount kAlwaysDue = 4;                // one part in so many of its share, whatever the floors
-constexpr BlockCount kFreeForEach =
-    4;  // that it claims, since the managers make room for several times as many
 constexpr uint64_t kMostPrivate = 16;  // one part in so many of its bytes, unless a floor is at stake
-constexpr double kLeastPace = 0.01;
 constexpr Duration kCopyTimeout = 1s;
 constexpr Duration kClearLasts = 2s;  // after its last step. Each move makes one begin again
 
@@ -34,16 +30,14 @@ void Shedder::tend() {
   if (now > owed_since_ + kPackingMayDelay) pay_with_whole_blocks();
   if (owed_ == 0) store_.shed_on(std::nullopt);
   if (now > followed_at_ + period_ + kReportsOutlast) store_.set_horizon(std::nullopt);
-  const bool is_writer =
-      now < std::max(store_.shared_refused_at(), held_back_at_) + kRefusalCounts && feeding_.may_ask(now);
+  const bool is_writer = now < store_.shared_refused_at() + kRefusalCounts && feeding_.may_ask(now);
   if (now < reported_at_ + period_ && (!is_writer || own_.pace > 0)) return;
   const double seconds = Seconds(now - std::exchange(reported_at_, now)).count();
   pace_ = (pace_ + static_cast<double>(store_.take_shared_intake()) / kBlockBytes / seconds) / 2;
   if (!store_.has_shared_values() || departure_.is_under_way()) return;
   own_ = {.age = std::max<Duration>(now - store_.oldest_shared_use(), 0s),
           .held = static_cast<uint32_t>((store_.shared_bytes() + kBlockBytes - 1) / kBlockBytes),
-          .pace = is_writer ? static_cast<float>(pace_) : 0,
-          .kept = store_.kept_bytes() / kBlockBytes};
+          .pace = is_writer ? static_cast<float>(pace_) : 0};
   std::set<uint64_t> eras;
   for (const Era era : lender_.standing().enrolled) eras.insert(raw(era));
   library::GrantReader::exchange_ages(worker_, eras, own_, period_ + kReportsOutlast,
@@ -60,7 +54,6 @@ void Shedder::follow(std::span<const AgeReport> others) {
   const AgeAdvice advice = advise(own_, others);
   feeding_.note(own_, advice, passed, now);
   store_.set_horizon(advice.horizon);
-  spare_floors(others);
   to_evict_ = std::min(to_evict_, 0.0);
   if (is_calm || departure_.is_under_way()) return;
   const bool keeps_up = to_release_ < (store_.block_count() / kMostInGaps + 2) * kBlockBytes &&
@@ -73,28 +66,6 @@ void Shedder::follow(std::span<const AgeReport> others) {
   }
   released_at_ = now;
   release_gaps();
-}
-
-// A claim that is refused has the managers ask those that are above their fair share. So while a floor keeps
-// a larger member there, this one claims only what is free.
-void Shedder::spare_floors(std::span<const AgeReport> others) {
-  const BlockCount share = worker_.pool_blocks() / std::max(worker_.pool_hosts(), 1U);
-  const auto is_exposed = [&](const AgeReport& other) {
-    return other.kept > 0 && other.held > std::max(share - share / kAlwaysDue, store_.block_count()) &&
-           other.kept * kMostlyKept > other.held;
-  };
-  // A report can lapse for a moment, as its period grows.
-  if (std::ranges::any_of(others, is_exposed)) spares_until_ = followed_at_ + 2 * kCalmPeriod;
-  if (store_.block_count() < share / kAlwaysDue || followed_at_ >= spares_until_) return;
-  const BlockCount rivals = 1 + std::ranges::count_if(others, &AgeReport::pace);
-  const auto hold_back = [this, rivals, share, held = store_.block_count()](BlockCount free) {
-    const BlockCount more = free / rivals / kFreeForEach;
-    // A block that it has emptied may have gone to another by the time that it wants it back.
-    store_.limit_growth(more > 0 ? held + more : share / kAlwaysDue, period_ + kReportsOutlast / 2);
-    if (more == 0 && pace_ >= kLeastPace) held_back_at_ = Instant::clock::now();
-  };
-  library::GrantReader::count_free(
-      worker_, [hold_back, post = post_](BlockCount free) { post(std::bind_front(hold_back, free)); });
 }
 
 BlockCount Shedder::can_take_on(BlockCount asked, std::optional<Era> on) {

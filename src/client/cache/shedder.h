@@ -36,7 +36,6 @@ class Shedder {
 
   void make_gaps();
   void follow(std::span<const AgeReport> others);
-  void spare_floors(std::span<const AgeReport> others);
   void release_gaps(bool may_pack = true);
   void pay_with_whole_blocks();
   bool begin_packing();
@@ -57,8 +56,6 @@ class Shedder {
   Instant reported_at_{};
   Instant followed_at_{};
   Instant released_at_{};
-  Instant spares_until_{};
-  Instant held_back_at_{};  // for a floor, as a full pool would have
   Duration period_{};
   BlockCount step_ = kShortestStep;  // how many blocks it can empty in a moment
   Instant packs_since_{};

@@ -48,10 +48,18 @@ void Steward::tend() {
     hurries_ |= end_due_ > 0;
   }
   hurries_ |= now >= sent_at_ + kPeriod;
+  tell_managers();
   step();
 }
 
+void Steward::tell_managers() {
+  told_with_ = store_.block_count();
+  if (const FloorTerms terms = store_.floor_terms(); std::exchange(told_, terms) != terms)
+    library::GrantReader::set_floor_terms(worker_, terms);
+}
+
 void Steward::step() {
+  if (told_with_ != store_.block_count()) tell_managers();
   // What an heir adopts would count twice, and be evicted.
   hurries_ |= is_leaving_ != departure_.is_under_way();
   is_leaving_ = departure_.is_under_way();
@@ -172,6 +180,7 @@ void Steward::adopt(std::span<const RulesRecord> records) {
       make_due(accounts_[space] = {place});
   }
   store_.set_rules(std::move(rules));
+  tell_managers();
   hurries_ = true;
 }
 

@@ -42,6 +42,7 @@ class Steward {
   };
 
   void make_due(const Account& account);
+  void tell_managers();
   void exchange();
   void take(const library::GrantReader::Rulings& answer);
   void adopt(std::span<const RulesRecord> records);
@@ -60,6 +61,8 @@ class Steward {
   size_t first_due_ = kMaxRuled;  // of the places whose stakes the next exchange is for
   size_t end_due_ = 0;
   std::optional<uint64_t> calm_bytes_;  // the store's, while no account has had to change
+  FloorTerms told_;
+  BlockCount told_with_ = 0;  // so many blocks in the store
   bool knows_rules_ = false;
   bool is_leaving_ = false;
   bool hurries_ = false;

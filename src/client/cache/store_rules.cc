@@ -63,6 +63,14 @@ uint64_t Store::kept_bytes() const {
   return bytes;
 }
 
+// A sixteenth more than the values fill, for the gaps between them and for the next ones.
+FloorTerms Store::floor_terms() const {
+  if (kept_.empty() || (value_bytes_ > 0 && !has_shared_values())) return {};
+  return {.yields = true,
+          .is_mostly_private = shared_bytes() < value_bytes_ / 2,
+          .spared = (kept_bytes() * 17 / 16 + kBlockBytes - 1) / kBlockBytes};
+}
+
 bool Store::is_mostly_kept(NamespaceId space) const {
   const auto found = kept_.find(space);
   return found != kept_.end() && bytes_in(space) / 2 < found->second;

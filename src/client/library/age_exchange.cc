@@ -150,23 +150,6 @@ void GrantReader::exchange_ages(const Worker& worker, const std::set<uint64_t>& 
   });
 }
 
-void GrantReader::count_free(const Worker& worker, const std::function<void(BlockCount)>& done) {
-  worker.engine_->prompt([&](worker::WorkerCore& core) {
-    const worker::DeviceSet devices = core.router().answering();
-    const auto tally = std::make_shared<std::pair<size_t, BlockCount>>(devices.count(), 0);
-    for (const size_t device : worker::members(devices)) {
-      worker::DeviceSession& session = core.router().tenancy(device)->session;
-      const Range range{session.layout().header.start, sizeof(ControlHeader)};
-      session.claims().send(Op::kLoad, bytes_of(range), {}, [=](const ReplyView& reply) {
-        auto& [left, free] = *tally;
-        for (const ControlHeader& header : read_all<ControlHeader>(reply.payload))
-          free += header.is_draining() ? 0 : header.free;
-        if (--left == 0) done(free);
-      });
-    }
-  });
-}
-
 void GrantReader::exchange_stakes(const Worker& worker, const Staking& own,
                                   const std::function<void(Rulings)>& done) {
   worker.engine_->prompt([&](worker::WorkerCore& core) {

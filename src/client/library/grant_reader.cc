@@ -102,6 +102,10 @@ void GrantReader::set_need(const Worker& worker, BlockCount lacks, BlockCount wh
   worker.engine_->with_core([=](worker::WorkerCore& core) { core.room().demand().set_need(lacks, whole); });
 }
 
+void GrantReader::set_floor_terms(const Worker& worker, const FloorTerms& terms) {
+  worker.engine_->with_core([&](worker::WorkerCore& core) { core.room().demand().set_floor_terms(terms); });
+}
+
 void GrantReader::set_moves(const Worker& worker, bool moves) {
   worker.engine_->with_core(
       [moves](worker::WorkerCore& core) { core.room().demand().set_kind(WorkerRecord::kMoves, moves); });

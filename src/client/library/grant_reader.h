@@ -7,6 +7,7 @@
 
 #include "core/protocol/ages.h"
 #include "core/protocol/drain_report.h"
+#include "core/protocol/fair_records.h"
 #include "core/protocol/grant.h"
 #include "core/protocol/namespace_rules.h"
 #include "tenure/tenure.h"
@@ -49,14 +50,13 @@ struct GrantReader {
   static std::vector<Claim> split(const Worker& worker, Claim& claim);
   static void set_need(const Worker& worker, BlockCount lacks, BlockCount whole);  // see Demand
   static void set_moves(const Worker& worker, bool moves);                         // see WorkerRecord::kMoves
+  static void set_floor_terms(const Worker& worker, const FloorTerms& terms);
   // To so many of the devices that take it, counting from its head's home. It does not wait.
   static void report_drains(const Worker& worker, const DrainReport& report, size_t devices);
   // Stores a keeper's report, which `lasts` so long, on the first device of these eras that answers. If that
   // goes on answering, the library's thread then calls `done` with the other members' reports.
   static void exchange_ages(const Worker& worker, const std::set<uint64_t>& eras, const AgeReport& own,
                             Duration lasts, const std::function<void(std::vector<AgeReport>)>& done);
-  // Likewise calls `done` with the blocks that the devices could grant, unless one of them stops answering.
-  static void count_free(const Worker& worker, const std::function<void(BlockCount)>& done);
   // As exchange_ages(), for namespaces. If that device has other rules than the keeper's, it only loads
   // those.
   struct Staking {

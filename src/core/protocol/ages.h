@@ -8,11 +8,11 @@
 namespace tenure {
 
 struct AgeReport {
-  DeviceTime until{};   // when it lapses
-  Duration age{};       // since the last use of its coldest shared value
-  uint32_t held = 0;    // the blocks that its shared values would fill
-  float pace = 0;       // blocks a second that it stores, while it evicts because the pool is full
-  BlockCount kept = 0;  // of `held`, by namespaces' floors
+  DeviceTime until{};  // when it lapses
+  Duration age{};      // since the last use of its coldest shared value
+  uint32_t held = 0;   // the blocks that its shared values would fill
+  float pace = 0;      // blocks a second that it stores, while it evicts because the pool is full
+  uint64_t zero = 0;
 };
 static_assert(sizeof(AgeReport) == 32);
 

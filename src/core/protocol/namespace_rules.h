@@ -51,7 +51,7 @@ struct RulesFront {
   uint64_t version = 0;  // the sum of the records', which is raised after them
 };
 
-// One keeper's part in one namespace. Both are floating-point numbers: see client/cache/age_rule.h.
+// One keeper's part in one namespace. Both numbers are packed().
 struct Stake {
   uint16_t bytes = 0;  // that it holds, or may store without asking again
   uint16_t idle = 0;   // for so many milliseconds, its coldest value
