@@ -53,6 +53,13 @@ void Bids::note_bid(Head heir, Terms terms) {
   candidate.unanswered = 0;
 }
 
+bool Bids::is_leaving(Head heir) const {
+  const auto found = heirs_.find(heir);
+  if (found == heirs_.end()) return false;
+  const std::optional<Terms>& terms = found->second.terms;
+  return terms && terms->bid.is_leaving != 0;
+}
+
 // It lacks older values for a parcel of that age, and may have enough for its hotter half.
 void Bids::note_decline(const Choice& choice) {
   Candidate& heir = heirs_[choice.heir];

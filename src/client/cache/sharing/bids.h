@@ -42,6 +42,7 @@ class Bids {
   // Returns those to ask.
   std::vector<Head> begin_round(const Census& census);
   void note_bid(Head heir, Terms terms);
+  bool is_leaving(Head heir) const;  // by its latest bid
   // Of a parcel that was offered to that heir.
   void note_decline(const Choice& choice);
   void note_failure(Head heir);

@@ -190,6 +190,7 @@ void Giver::settle(const Parcel& parcel) {
   share.is_confirmed = true;
   count_displaced(share, receipt.displaced);
   for (const HeirsEra& era : receipt.adopted) share.values[era.era] += era.adopted;
+  if (bids_->is_leaving(heir)) shares_.erase(heir);  // see check_share()
 }
 
 void Giver::count_displaced(Share& share, uint64_t count) {

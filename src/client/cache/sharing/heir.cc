@@ -385,6 +385,14 @@ void Heir::ask_after_lapsed(bool is_leaving) {
   });
 }
 
+// This host may have gone before a giver next asks, which would then count its share as lost.
+void Heir::tell_of_leaving() {
+  for (Estate& estate : estates_ | std::views::values) {
+    if (const std::optional<KeepersLetter> letter = std::exchange(estate.untold, std::nullopt))
+      answer(*letter, {{.is_leaving = 1}}, nullptr);
+  }
+}
+
 bool Heir::step(bool is_leaving) {
   ask_after_lapsed(is_leaving);
   std::erase_if(forwards_,
@@ -396,9 +404,11 @@ bool Heir::step(bool is_leaving) {
   for (Intake& intake : intakes_ | std::views::values) {
     if (intake.accepting.valid() && intake.accepting.wait_for(0s) != std::future_status::timeout)
       adopt(intake, std::exchange(intake.manifest, std::nullopt).value_or(Manifest()));
-    if (!intake.is_open() && !std::exchange(intake.has_sent_receipt, true))
-      answer(intake.last, terms(is_leaving), &intake);
+    if (intake.is_open() || std::exchange(intake.has_sent_receipt, true)) continue;
+    answer(intake.last, terms(is_leaving), &intake);
+    estates_[intake.last.head].untold = {.head = intake.last.head, .via = intake.last.via};
   }
+  if (is_leaving) tell_of_leaving();
   std::erase_if(intakes_, [this, now = Instant::clock::now()](const auto& entry) {
     const auto& [key, intake] = entry;
     const bool ends =

@@ -53,6 +53,8 @@ class Heir {
     Instant heard_at;
     std::vector<EntryRef> values;
     uint32_t displaced = 0;  // since the last receipt
+    std::optional<KeepersLetter>
+        untold;  // the way of that receipt, until the giver is told that this host leaves
   };
   using Key = std::pair<Head, uint64_t>;
 
@@ -70,6 +72,7 @@ class Heir {
   void adopt(Intake& intake, const Manifest& manifest);
   // Gives the parcel's blocks to that head, or else releases them.
   void pass_on(const Key& key, uint32_t offers, std::optional<Head> head);
+  void tell_of_leaving();
   void ask_after_lapsed(bool is_leaving);
   void answer(const KeepersLetter& letter, Terms terms, const Intake* intake);
 
