@@ -42,7 +42,15 @@ That was not enough where one host holds a floor above its fair share. The flood
 | They go on for 2 s after the last report of the floor. A report lapses for a moment when its period grows | 0 of 150 | 95% or more |
 
 About half of the seeds have a floor. Two more changes between the last rows, a lower threshold and no claims at all while nothing is free, mended one seed and were not counted alone.
-To leave protected blocks out of the managers' shares would be the root of it, but claims must still be able to take them, and the shares were being replaced.
+
+None of that held on real processes, whose floods are quicker than any report: [a floor lost values to each flood's onset](bugs/floor-pays-for-each-flood.md). All but the first step are gone, and the managers now spare floors.
+
+| Option | Verdict |
+|---|---|
+| Keepers hold themselves back for longer | They still guess the shares, and two floods can race for one free block |
+| Protected blocks count as firm | Claims could not take them |
+| Managers load the reports of ages | Those lapse, and are of another moment than the records |
+| **The record carries the count, and the shares of the shared caches are divided again among those alone** | Chosen. No other share changes, so floors yield to claims as before. Without a floor, the records and the figures keep their bytes |
 
 ## The greatest age
 
