@@ -1,0 +1,90 @@
+"""The known issues of namespaces. Only `pytest.fail` counts as the expected failure."""
+
+import functools
+import time
+
+import pytest
+
+from harness import BLOCK, wait_until
+from keepers import keeper_paused
+from sharing import WAITS_FOR_HOLDERS, start_members
+from values import KIB
+
+pytestmark = pytest.mark.long
+known = functools.partial(pytest.mark.xfail, raises=pytest.fail.Exception)
+
+PAGE = bytes(256 * KIB)
+IN_BLOCK = BLOCK // len(PAGE)
+
+
+def member(cluster, open_cache, head, name="ruled"):
+    return open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True, namespace=name)
+
+
+def set_rules(cluster, *options):
+    cluster.tenure("namespace", "set", "ruled", *options, "--timeout", "60s")
+
+
+def keys_of(name, blocks):
+    return [f"{name}-{number}" for number in range(blocks * IN_BLOCK)]
+
+
+@known(reason="only the keeper rewrites a value's greatest age")
+def test_a_lowered_greatest_age_holds_while_a_keeper_is_paused(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    set_rules(cluster, "--max-age", "1h")
+    cache = member(cluster, open_cache, 0)
+    assert cache.set("key", b"value")
+    with keeper_paused(cache):
+        set_rules(cluster, "--max-age", "100ms")
+        time.sleep(0.2)
+        found = cache.get("key")
+    wait_until(lambda: cache.get("key") is None)
+    if found is not None:
+        pytest.fail("its own host got the value")
+
+
+@known(reason="a stake lapses after 10 s")
+def test_a_paused_keepers_values_go_on_counting_against_a_limit(configure, open_cache):
+    cluster = start_members(configure, hosts=2, size="256MiB")
+    set_rules(cluster, "--limit", "32MiB")
+    absent, writer = (member(cluster, open_cache, head) for head in range(2))
+    old, new = keys_of("old", 15), keys_of("new", 15)
+    assert all(absent.set(key, PAGE) for key in old)
+    with keeper_paused(absent):
+        time.sleep(12)
+        assert all(writer.set(key, PAGE) for key in new)
+        blocks = (sum(absent.exists_many(old)) + sum(writer.exists_many(new))) // IN_BLOCK
+    if blocks > 16 + 2:
+        pytest.fail(f"the hosts' users can get {blocks} blocks of values")
+
+
+@known(reason="only shared values are packed, and only 128 blocks at a time")
+@pytest.mark.parametrize(("shared", "pool", "claim"), [(False, 64, 24), (True, 512, 224)])
+def test_a_floor_outlasts_a_claim_that_its_hosts_other_values_could_pay(
+    configure, open_cache, shared, pool, claim
+):
+    cluster = start_members(configure, hosts=2, devices=1, size=f"{pool * 2}MiB")
+    set_rules(cluster, "--floor", f"{pool // 2}MiB")
+    kept = member(cluster, open_cache, 0)
+    other = open_cache(cluster, 0, WAITS_FOR_HOLDERS, shared=shared, namespace="other")
+    keys = keys_of("kept", pool // 4)
+    for key in keys:  # so that every block has some of them
+        assert kept.set(key, PAGE) and all(other.set(f"{key}-{number}", PAGE) for number in range(3))
+    assert all(kept.exists_many(keys))
+    with cluster.connect(1).claim(claim, wait=True, timeout=60):
+        if lost := kept.exists_many(keys).count(False):
+            pytest.fail(f"{lost} of its {len(keys)} values are lost")
+
+
+@known(reason="a parcel has only the namespace's id")
+def test_a_namespace_keeps_its_name_once_only_an_heir_has_it(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    assert member(cluster, open_cache, 1, "own").set("key", b"value")
+    assert member(cluster, open_cache, 0, "inherited").set("key", b"value")
+    assert cluster.json("cache", "leave", "--head", 0)["cache"]["passed_on"] == 1
+    cluster.agents[0].stop()
+    names = {row["name"] for row in cluster.json("namespace", "list")["namespaces"] if row["values"]}
+    assert len(names) == 2
+    if names != {"own", "inherited"}:
+        pytest.fail(f"the names are {names}")
