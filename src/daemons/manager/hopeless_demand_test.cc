@@ -8,6 +8,18 @@ namespace {
 
 constexpr BlockCount kBlocks = 1024;
 
+// As a keeper does, block by block.
+bool set(ManagedPool& pool, TestHost& host, BlockCount whole) {
+  const BlockCount before = host.blocks();
+  for (const Instant end = pool.now() + 2s; pool.now() < end && host.blocks() < before + whole;) {
+    host.core.room().demand().set_need(before + whole - host.blocks(), whole);
+    if (!host.claim({1})) pool.pass(5ms);
+  }
+  host.core.room().demand().set_need(0, 0);
+  pool.pass(3s);
+  return host.blocks() == before + whole;
+}
+
 // Two caches have filled the pool, so a third host's share is 341. The parameter is how many devices.
 class FullPool : public testing::TestWithParam<size_t> {
  protected:
@@ -23,17 +35,6 @@ class FullPool : public testing::TestWithParam<size_t> {
     for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(5ms)) {
       for (const BlockCount blocks : sizes) asker.claim({blocks});
     }
-  }
-  // As a keeper does, block by block.
-  bool set(BlockCount whole) {
-    const BlockCount before = asker.blocks();
-    for (const Instant end = pool.now() + 2s; pool.now() < end && asker.blocks() < before + whole;) {
-      asker.core.room().demand().set_need(before + whole - asker.blocks(), whole);
-      if (!asker.claim({1})) pool.pass(5ms);
-    }
-    asker.core.room().demand().set_need(0, 0);
-    pool.pass(3s);
-    return asker.blocks() == before + whole;
   }
 
   ManagedPool pool{GetParam(), kBlocks / GetParam()};
@@ -93,16 +94,40 @@ TEST_P(FullPool, ALargeClaimThatFitsGetsItsTurnBehindHopelessOnes) {
 }
 
 TEST_P(FullPool, AValueAboveTheShareCostsNothing) {
-  EXPECT_FALSE(set(350));
+  EXPECT_FALSE(set(pool, asker, 350));
   EXPECT_EQ(lost(), 0);
 }
 
 TEST_P(FullPool, AValueThatFitsCostsItsOwnSize) {
-  EXPECT_TRUE(set(300));
+  EXPECT_TRUE(set(pool, asker, 300));
   EXPECT_LE(lost(), 300 + 8);
 }
 
 INSTANTIATE_TEST_SUITE_P(Devices, FullPool, testing::Values(1, 2));
+
+// The last free blocks lie on one device, so the parts of the quota must move. The parameter is the value's
+// size.
+class ValueUnderAQuota : public testing::TestWithParam<BlockCount> {};
+
+TEST_P(ValueUnderAQuota, CostsACacheBlocksOnlyIfItFits) {
+  constexpr BlockCount kQuota = 8;
+  constexpr BlockCount kFree = 4;
+  for (Duration phase = 0ms; phase < 100ms; phase += 20ms) {
+    control::Policy policy;
+    policy.heads[Head{1}].quota = policy.successor({}, 0, kQuota + 1);
+    ManagedPool pool(4, kBlocks / 4, policy);
+    TestHost cache(pool, 0);
+    TestHost asker(pool, 1);
+    while (cache.blocks() < kBlocks) ASSERT_TRUE(cache.claim({4}));
+    cache.release_if([](PoolBlock block) { return block < kFree; });
+    cache.listen();
+    pool.pass(5s + phase);
+    EXPECT_EQ(set(pool, asker, GetParam()), GetParam() <= kQuota);
+    EXPECT_EQ(cache.blocks() < kBlocks - kFree, GetParam() <= kQuota);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Blocks, ValueUnderAQuota, testing::Values(8, 12));
 
 // Every other block is free, and the rest are a cache's. The parameter is the asker's quota.
 class RunUnderAQuota : public testing::TestWithParam<BlockCount> {};
