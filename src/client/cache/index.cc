@@ -373,8 +373,12 @@ bool Index::erase(const HashedKey& name) const {
   // The keeper may have moved the value to another entry since the last walk.
   for (SeenEntries last, found = walk(name); !found.empty(); last = std::exchange(found, walk(name))) {
     if (std::ranges::find(last, found.front().ref, &SeenEntry::ref) != last.end()) break;
-    std::for_each(found.rbegin(), found.rend(), [this](const SeenEntry& seen) { invalidate(seen.ref); });
-    was_there |= std::ranges::any_of(found, &SeenEntry::visible);
+    std::for_each(found.rbegin(), found.rend(), [&](const SeenEntry& seen) {
+      // The walk may have passed it before it was complete, and reached the one that it replaced too late.
+      const uint64_t word = entry(seen.ref.id()).state;
+      was_there |= seen.visible || (seen.ref.is_current(word) && state::is_visible(word));
+      invalidate(seen.ref);
+    });
   }
   return was_there;
 }

@@ -120,6 +120,7 @@ TEST(Packing, AValueThatIsErasedAsItMovesStaysErased) {
   PackedCache cache;
   std::atomic<int> begun = 0;
   std::atomic<int> erased = 0;
+  std::atomic<int> missed = 0;
   const auto await = [](const std::atomic<int>& count, int round) {
     for (int spins = 0; count < round; ++spins) {
       if (spins > 10'000) std::this_thread::yield();
@@ -129,7 +130,7 @@ TEST(Packing, AValueThatIsErasedAsItMovesStaysErased) {
     for (int round = 1; round <= kRounds; erased = round++) {
       await(begun, round);
       for (int step = 0; step < round % 300; ++step) std::ignore = begun.load() + erased.fetch_add(0);
-      cache.index->erase(cache.shared(0));
+      missed += cache.index->erase(cache.shared(0)) ? 0 : 1;
     }
   });
   int came_back = 0;
@@ -139,14 +140,18 @@ TEST(Packing, AValueThatIsErasedAsItMovesStaysErased) {
     cache.store->collect_erased();
     const Store::Packing packing = cache.copy(1);
     EXPECT_EQ(packing.copies.size(), 1);
+    const EntryRef original = packing.copies.at(0).from.entry;
+    const bool is_read = round % 2 == 0 && cache.index->begin_read(original);  // so its entry stays
     begun = round;
     cache.end(packing);
     await(erased, round);
+    if (is_read) cache.index->end_read(original);
     came_back += cache.has(0) ? 1 : 0;
     cache.index->clear(kSpace);
     cache.store->close();
   }
   EXPECT_EQ(came_back, 0);
+  EXPECT_EQ(missed, 0);
 }
 
 TEST(Packing, NeverBringsBackOrGarblesAValueThroughRandomSteps) {
