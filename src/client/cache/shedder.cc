@@ -1,5 +1,7 @@
 #include "client/cache/shedder.h"
 
+#include <spdlog/spdlog.h>
+
 #include "client/cache/value_mover.h"
 #include "client/library/grant_reader.h"
 
@@ -122,8 +124,9 @@ void Shedder::release_gaps(bool may_pack) {
     prompt_below_ = owed_ * 3 / 4;
   }
   if (copying_.valid() || departure_.is_under_way()) return;
-  // Readers of moved values keep the old blocks for a moment, and those would pay the debt.
-  if (are_read && owed_ > 0 && now < owed_since_ + kPackingMayDelay / 2)
+  // Readers of moved values keep the old blocks for a moment, and those would pay the debt. Half of the time
+  // is left for moving others, if it may.
+  if (are_read && owed_ > 0 && now < owed_since_ + kPackingMayDelay / (may_pack ? 2 : 1))
     return post_([this, may_pack] { release_gaps(may_pack); });
   to_release_ = std::min(to_release_, store_.free_bytes());
   evicted_ahead_ = std::min(evicted_ahead_, to_release_);
@@ -133,6 +136,8 @@ void Shedder::release_gaps(bool may_pack) {
 void Shedder::pay_with_whole_blocks() {
   const BlockCount blocks = std::exchange(owed_, 0);
   if (blocks == 0 || departure_.is_under_way()) return;
+  spdlog::info("evicting {} whole blocks, since moving values has not freed them in {} ms", blocks,
+               (Instant::clock::now() - owed_since_) / 1ms);
   store_.evict_blocks(store_.coldest_blocks(blocks, std::bind_front(&Store::may_shed, &store_)));
   to_release_ = 0;
 }
