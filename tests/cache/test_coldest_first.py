@@ -101,7 +101,9 @@ def test_values_that_are_being_moved_stay_deleted_and_clears_succeed(cluster, op
         flood(busy, 0.3)
         if len(read) > 32:
             deleted.append(read.pop(len(deleted) * 7 % len(read)))
-            assert [idle, other][len(deleted) % 2].delete(deleted[-1])
+            deleter = [idle, other][len(deleted) % 2]
+            is_there = deleter.touch(deleted[-1])  # after which its block is the last to go
+            assert deleter.delete(deleted[-1]) is is_there and (is_there or owes)
         assert not any(other.exists_many(deleted))
         return idle.stats().claimed_bytes < (BLOCKS * 2 // 5 if owes else BLOCKS // 4) * BLOCK
 
