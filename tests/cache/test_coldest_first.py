@@ -2,12 +2,14 @@
 
 import contextlib
 import itertools
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import BLOCK, wait_until
+from keepers import log_of
 from sharing import start_sharing
 from values import KIB, value_of
 from wiretap import Wiretap
@@ -114,6 +116,16 @@ def test_values_that_are_being_moved_stay_deleted_and_clears_succeed(cluster, op
     assert not any(cleared.exists_many(kept))
 
 
+def late_payments(cluster):
+    """The blocks that went whole, each time that moving values had freed none for 0.2 s."""
+    paid = re.findall(r"evicting (\d+) whole blocks, .* in (\d+) ms", log_of(cluster))
+    return [int(blocks) for blocks, milliseconds in paid if int(milliseconds) >= 200]
+
+
+def assert_lost_only_in_late_payments(cluster, lost):
+    wait_until(lambda: lost <= sum(late_payments(cluster)) * BLOCK // PAGE)  # the log is written later
+
+
 def test_an_old_clear_makes_no_request_cost_hot_values(cluster, open_cache):
     cache, keys = open_cache(cluster, 0, shared=True), keys_of("page", PAGES)
     use(cache, keys)
@@ -121,7 +133,8 @@ def test_an_old_clear_makes_no_request_cost_hot_values(cluster, open_cache):
     hot = list(itertools.compress(keys[::4], cache.touch_many(keys[::4])))  # two in each block
     time.sleep(3)  # a clear keeps values from moving for 2 s
     cluster.connect(1).claim(4, wait=True, timeout=60)
-    assert len(hot) > PAGES // 8 and all(cache.exists_many(hot))
+    assert len(hot) > PAGES // 8
+    assert_lost_only_in_late_payments(cluster, cache.exists_many(hot).count(False))
 
 
 def test_a_value_that_cannot_fit_costs_no_other_member_a_value(cluster, open_cache):
@@ -171,14 +184,18 @@ def test_values_that_are_read_as_they_move_hit_and_stay(cluster, open_cache):
     keys = keys_of("page", PAGES)
     use(cache, keys)
     hot = list(itertools.compress(keys[::8], cache.touch_many(keys[::8])))
-    buffers, claims = [bytearray(PAGE) for _ in hot], []
+    buffers, claims, missed = [bytearray(PAGE) for _ in hot], [], set()
     with ThreadPoolExecutor() as threads:
         claiming = threads.submit(
             lambda: [claims.append(claimer.claim(6, wait=True, timeout=60)) for _ in range(5)]
         )
         while not claiming.done():
-            assert None not in cache.get_many_into(hot, buffers)
-    assert len(claims) == 5 and len(hot) > PAGES // 16 and use(cache, hot) == len(hot)
+            sizes = cache.get_many_into(hot, buffers)
+            missed |= {key for key, size in zip(hot, sizes, strict=True) if size is None}
+    assert len(claims) == 5 and len(hot) > PAGES // 16
+    assert not any(cache.exists_many(missed))
+    assert_lost_only_in_late_payments(cluster, len(hot) - use(cache, hot))
+    assert sum(late_payments(cluster)) < sum(map(int, re.findall(r"giving back (\d+)", log_of(cluster))))
 
 
 def gaps_of(stats):
