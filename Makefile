@@ -10,7 +10,9 @@ TIMES ?= 20
 BASE ?= $(shell git merge-base HEAD @{upstream} 2>/dev/null || git merge-base HEAD main)
 
 export PATH := $(PATH):$(CURDIR)/.tools/bin
+# So that checkouts share their objects, also those with line numbers.
 export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 
 cmake_release :=
 cmake_narrow := -DTENURE_NARROW=ON
