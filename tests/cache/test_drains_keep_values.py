@@ -433,6 +433,19 @@ def test_the_hot_values_stay_though_another_host_takes_the_blocks_that_a_drain_f
         assert len(missing(heir, hot)) <= 3  # the heir may be asked for some of its first blocks
 
 
+@pytest.mark.long
+def test_an_heir_on_a_slow_link_gets_every_value(configure, member):
+    cluster = configure(hosts=2, size="128MiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir = member(cluster, 0), member(cluster, 1)
+        kept = fill(leaver, "key", 64, BLOCK)
+        tap.delay = 0.06
+        with tap.condition("slow", "worker", head=1, purpose=0):
+            said = cluster.json("host", "drain", 0, "--wait", "120s")
+        assert said["cache"]["passed_on"] == len(kept) and not missing(heir, kept)
+
+
 def test_a_full_pools_drain_drops_nothing_while_its_gives_are_held_up(configure, member):
     cluster = configure(hosts=2, size="64MiB", transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:

@@ -18,6 +18,7 @@ constexpr Duration kSlowestLetter = 5s;  // or the giver has another clock
 constexpr Duration kReadingLasts = 2 * kRound;
 constexpr Duration kSurveyPatience = 100ms;  // for which the keeper serves nobody
 constexpr Duration kAcceptTimeout = 1s;
+constexpr Duration kLongestAccept = 8s;  // on a slow link
 constexpr Duration kAskAgainAfter = 1s;
 constexpr int kLooksForAnOffer = 3;
 
@@ -28,12 +29,19 @@ std::vector<Claim> accept_offers(Worker& worker, const std::string& tag, uint32_
                                  const std::stop_token& stop) {
   std::vector<Claim> claims;
   const Instant end = Instant::clock::now() + kDefaultOfferLifetime;
+  Duration timeout = kAcceptTimeout;
   for (int looks = 0; claims.size() < offers && looks < kLooksForAnOffer && !stop.stop_requested();) {
     try {
       // Until it is kept, the next keeper can have it.
-      claims.push_back(worker.accept({.tag = tag, .provisional = true}, kAcceptTimeout));
+      claims.push_back(worker.accept({.tag = tag, .provisional = true}, timeout));
     } catch (const Error&) {
-      if (Instant::clock::now() > end || GrantReader::await_survey(worker, kSurveyPatience).all_up) ++looks;
+      const GrantReader::Devices devices = GrantReader::await_survey(worker, kSurveyPatience);
+      // It takes many round trips, and one that runs out of time undoes them all.
+      if (devices.all_up && !devices.all_read && timeout < kLongestAccept) {
+        timeout *= 2;
+      } else if (devices.all_up || Instant::clock::now() > end) {
+        ++looks;
+      }
     }
   }
   return claims;
