@@ -8,5 +8,6 @@ The tests that are new since 0.5.1 were read, and run on crowded cores while the
 | `an_old_clear_makes_no_request_cost_hot_values` | It demanded that moving values takes under 0.2 s, also under a sanitizer | It allows the losses that the keeper logs as late | 1 run of 12 |
 | `values_that_are_read_as_they_move…` | The same, and [a fault of the product](slow-readers-cost-hot-values-too-soon.md) | The same. A value that missed must be gone | 3 runs of 60 |
 | `a_set_that_can_never_fit…` | [A fault of the product](a-hopeless-set-under-a-quota-cost-a-block.md) | Mended | 1 run of 12 |
+| `the_keepers_log_says_once…` | It read the log at once, which another thread writes | It stops the keeper first | Read |
 
 Reading for the first one found [a delete's wrong answer](a-delete-called-a-moving-value-absent.md).

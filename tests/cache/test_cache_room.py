@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BLOCK, wait_until, watch
-from keepers import first_block, index_of, keeper_paused
+from keepers import first_block, index_of, keeper_paused, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, start_members
 
 
@@ -115,6 +115,7 @@ def test_stats_after_a_clear_keep_no_other_user_waiting(one_cluster, open_cache)
 def test_the_keepers_log_says_once_why_a_set_was_refused(one_cluster, open_cache):
     cache = open_cache(one_cluster, capacity=BLOCK)
     assert not any(cache.set("large", bytes(2 * BLOCK)) for _ in range(2))
+    stop_keeper(cache)()  # only its exit waits for the log
     assert (one_cluster.runtime / "host-0.cache.log").read_text().count("its namespace's capacity") == 1
 
 
