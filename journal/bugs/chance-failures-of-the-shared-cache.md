@@ -11,3 +11,5 @@ The tests that are new since 0.5.1 were read, and run on crowded cores while the
 | `the_keepers_log_says_once…` | It read the log at once, which another thread writes | It stops the keeper first | Read |
 
 Reading for the first one found [a delete's wrong answer](a-delete-called-a-moving-value-absent.md).
+
+**Left.** Under TSan `values_that_are_being_moved…[True]` takes 35 to 45 s on two cores, and may wait for 120 s. With five runs on those cores it timed out in 3 runs of 5, while its keeper was still giving back blocks steadily.

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import BLOCK, wait_until
-from keepers import log_of
+from keepers import log_of, stop_keeper
 from sharing import start_sharing
 from values import KIB, value_of
 from wiretap import Wiretap
@@ -195,6 +195,7 @@ def test_values_that_are_read_as_they_move_hit_and_stay(cluster, open_cache):
     assert len(claims) == 5 and len(hot) > PAGES // 16
     assert not any(cache.exists_many(missed))
     assert_lost_only_in_late_payments(cluster, len(hot) - use(cache, hot))
+    stop_keeper(cache)()  # only its exit waits for the log
     assert sum(late_payments(cluster)) < sum(map(int, re.findall(r"giving back (\d+)", log_of(cluster))))
 
 
