@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -106,3 +107,38 @@ def test_a_floor_above_its_hosts_share_outlasts_floods_and_yields_to_a_claim(clu
 
     with cluster.connect(1).claim(24, wait=True, timeout=60):
         assert kept.stats().evictions > 0
+
+
+@pytest.mark.long  # a keeper that stalls for 250 ms costs values
+@pytest.mark.parametrize("clearer", [0, 1])
+def test_cleared_values_stop_counting_against_a_limit_at_once(cluster, open_cache, clearer):
+    set_rules(cluster, "bounded", "--limit", "48MiB")
+    caches = members(cluster, open_cache, "bounded")
+    keys = [str(number) for number in range(150)]
+    for turn in range(6):
+        assert all(caches[turn % 2].set_many((key, bytes(PAGE)) for key in keys))
+        assert sum(caches[turn % 2].exists_many(keys)) == len(keys)
+        time.sleep(turn * 0.2)
+        assert caches[(turn + clearer) % 2].clear()
+
+
+@pytest.mark.long  # likewise
+@pytest.mark.parametrize("options", [(), ("--then-stop",)])
+def test_a_leaving_hosts_values_count_once_against_a_limit(cluster, open_cache, options):
+    set_rules(cluster, "bounded", "--limit", "48MiB")
+    leaver, heir = members(cluster, open_cache, "bounded")
+    keys = [str(number) for number in range(160)]
+    assert all(leaver.set_many((key, bytes(PAGE)) for key in keys))
+    leaver.close()
+
+    def leave():
+        assert cluster.json("cache", "leave", "--head", 0, *options)["cache"]["passed_on"] == len(keys)
+        time.sleep(2)
+
+    with ThreadPoolExecutor() as threads:
+        leaving = threads.submit(leave)
+        while not leaving.done():
+            assert heir.set("own", bytes(PAGE))
+            time.sleep(0.005)
+        leaving.result()
+    assert sum(heir.exists_many(keys)) == len(keys)

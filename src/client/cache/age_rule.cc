@@ -103,7 +103,7 @@ StakeAdvice advise(const NamespaceRules& rules, uint64_t held, const Stakeholder
     if (live + own.bytes > limit || surplus > 0) advice.colder = coldest->head;
     return advice;
   }
-  advice.is_full = own.bytes >= advice.room;
+  advice.is_full = own.bytes >= beyond(limit, live);
   // Others may be shedding at the same moment.
   const uint64_t excess = beyond(live + held, limit);
   advice.sheds = std::min(held, std::max(std::min(excess, advice.step), part_of(excess, held, live + held)));

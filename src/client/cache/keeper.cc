@@ -131,6 +131,7 @@ class Keeper {
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
       for (Instant needed = loop_.now(); !stopped && !removed && !lender_.standing().holds_up_erasures;) {
         for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
+          if (upkeep_.steward().take_reckoning()) sessions.tend();
           const bool waits = sessions.serve_waiting();
           const bool drains = upkeep_.drain_some();
           if (drains) sessions.tend();  // a block is moved once its writers have finished

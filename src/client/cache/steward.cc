@@ -12,6 +12,8 @@ constexpr Duration kShortestGap = 1ms;
 // For so long sets wait for another host to make room, and then they do without for a while.
 constexpr Duration kPatience = 250ms;
 constexpr Duration kRest = 1s;
+// One part in so many of a limit. Lesser falls, as when values are replaced, wait for the next period.
+constexpr uint64_t kSteepFall = 16;
 
 }  // namespace
 
@@ -42,14 +44,35 @@ void Steward::tend() {
     calm_bytes_ = store_.value_bytes();
     for (auto& [space, account] : accounts_) {
       if (!std::exchange(account.is_written, false)) account.wanted = 0;
+      const uint64_t held = store_.bytes_in(space);
+      if (held + account.step < account.peak) lower_stake(account, held);
       if (account.wanted > 0) calm_bytes_.reset();
-      if (account.declared != std::max(account.wanted, store_.bytes_in(space))) make_due(account);
+      if (account.declared != std::max(account.wanted, held)) make_due(account);
     }
     hurries_ |= end_due_ > 0;
   }
   hurries_ |= now >= sent_at_ + kPeriod;
   tell_managers();
   step();
+}
+
+// A set that still needs more asks again.
+void Steward::lower_stake(Account& account, uint64_t held) {
+  account.peak = held;
+  account.wanted = 0;
+  make_due(account);
+  hurries_ = true;
+}
+
+// Or other hosts would evict for values that have been cleared, or that they have inherited.
+void Steward::follow_falls(bool leaves) {
+  peak_bytes_ = store_.charged_bytes();
+  for (auto& [space, account] : accounts_) {
+    const uint64_t held = store_.bytes_in(space);
+    const uint64_t steep = store_.rules_of(space).limit_bytes().value_or(UINT64_MAX) / kSteepFall;
+    if (held < (leaves ? account.declared : beyond(account.peak, std::max(steep, account.step))))
+      lower_stake(account, held);
+  }
 }
 
 void Steward::tell_managers() {
@@ -61,13 +84,18 @@ void Steward::tell_managers() {
 void Steward::step() {
   if (told_with_ != store_.block_count()) tell_managers();
   // What an heir adopts would count twice, and be evicted.
-  hurries_ |= is_leaving_ != departure_.is_under_way();
-  is_leaving_ = departure_.is_under_way();
+  const bool was_leaving = std::exchange(is_leaving_, departure_.is_under_way());
+  hurries_ |= is_leaving_ != was_leaving;
+  peak_bytes_ = std::max(peak_bytes_, store_.charged_bytes());
+  if (is_leaving_ != was_leaving || store_.charged_bytes() + (is_leaving_ ? 0 : kBlockBytes) < peak_bytes_)
+    follow_falls(is_leaving_ || was_leaving);
   if ((hurries_ || !knows_rules_) && lender_.has_started() && Instant::clock::now() >= busy_until_)
     exchange();
 }
 
 void Steward::reckon(NamespaceId space) {
+  store_.collect_erased();
+  is_reckoning_ = true;
   if (accounts_.contains(space)) make_due(accounts_[space]);
   hurries_ = true;
 }
@@ -86,6 +114,7 @@ bool Steward::admit(NamespaceId space, uint64_t size, uint64_t coming, bool may_
   Account& account = found->second;
   account.is_written = true;
   const uint64_t held = store_.bytes_in(space);
+  account.peak = std::max(account.peak, held);
   if (held + size + account.step / 2 <= account.granted) return true;
   const Instant now = Instant::clock::now();
   make_due(account);
@@ -121,8 +150,10 @@ void Steward::exchange() {
   own.end = end_due_;
   for (auto& [space, account] : accounts_) {
     if (own.end == 0) break;
+    const uint64_t held = store_.bytes_in(space);
+    account.peak = std::max(account.peak, held);
     // Whatever it declares anew, it also checks.
-    const uint64_t bytes = std::max(account.wanted, store_.bytes_in(space));
+    const uint64_t bytes = std::max(account.wanted, held);
     if (account.place >= own.first && account.place < own.end) account.declared = bytes;
     account.granted = std::min(account.granted, account.declared);
     own.stakes.resize(std::max(own.stakes.size(), account.place + 1));

@@ -26,6 +26,9 @@ class Steward {
   // should wait for more.
   bool admit(NamespaceId space, uint64_t size, uint64_t coming, bool may_wait);
   void reckon(NamespaceId space);  // as another keeper asks
+  // True once after that. The caller settles the finished sets, which may have been cleared or be the
+  // coldest.
+  bool take_reckoning() { return std::exchange(is_reckoning_, false); }
 
  private:
   // Of a namespace with a limit or a floor. Sizes are in bytes.
@@ -34,6 +37,7 @@ class Steward {
     uint64_t wanted = 0;
     uint64_t declared = 0;
     uint64_t granted = 0;
+    uint64_t peak = 0;                       // of what it has held since its stake was last lowered
     uint64_t step = 0;                       // that it asks for ahead of need
     Instant evicts_before = Instant::min();  // at the limit, such values are among the pool's coldest
     std::optional<Instant> short_since;
@@ -42,6 +46,8 @@ class Steward {
   };
 
   void make_due(const Account& account);
+  void lower_stake(Account& account, uint64_t held);
+  void follow_falls(bool leaves);
   void tell_managers();
   void exchange();
   void take(const library::GrantReader::Rulings& answer);
@@ -61,10 +67,12 @@ class Steward {
   size_t first_due_ = kMaxRuled;  // of the places whose stakes the next exchange is for
   size_t end_due_ = 0;
   std::optional<uint64_t> calm_bytes_;  // the store's, while no account has had to change
+  uint64_t peak_bytes_ = 0;             // the store's, since it last followed a fall
   FloorTerms told_;
   BlockCount told_with_ = 0;  // so many blocks in the store
   bool knows_rules_ = false;
   bool is_leaving_ = false;
+  bool is_reckoning_ = false;
   bool hurries_ = false;
   Instant sent_at_{};
   Instant busy_until_{};  // unless the answer comes
