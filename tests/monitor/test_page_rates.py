@@ -23,6 +23,8 @@ for (const [now, meters] of arguments[1]) noteReadings({...data, now, meters});
 draw();
 return ["totals", "traffic", "cache"].map((id) => byId(id).textContent).join("|");
 """
+# In one script, since an answer that was already on its way would undo the change.
+HOSTS = REDRAW + "return byId('hosts').textContent;"
 COUNTED = {
     "device 0": ["read", 0, 0],
     "device 1": ["read", 0, 1],
@@ -128,15 +130,14 @@ def test_a_workers_name_cannot_reverse_or_pass_for_its_neighbours_figures(view):
     cluster, page = view()
     cluster.connect(0, name="evil\u202e")
     shows(page, "#hosts", "evil\\u202e 0")
-    page.execute_script(REDRAW, "data.status.hosts[0].workers[0].name = ''")
-    assert re.search(r"slot \d+ 0", text(page, "#hosts"))
+    assert re.search(r"slot \d+ 0", page.execute_script(HOSTS, "data.status.hosts[0].workers[0].name = ''"))
 
 
 def test_a_host_above_its_share_is_marked(view):  # noqa: F811
     _, page = view()
     for blocks in 100, 200:
-        page.execute_script(REDRAW, f"Object.assign(data.status.hosts[0], {{blocks: {blocks}, share: 100}})")
-        assert ("above its share" in text(page, "#hosts")) == (blocks == 200)
+        change = f"Object.assign(data.status.hosts[0], {{blocks: {blocks}, share: 100}})"
+        assert ("above its share" in page.execute_script(HOSTS, change)) == (blocks == 200)
 
 
 def test_a_removal_is_on_the_timeline(view):  # noqa: F811
