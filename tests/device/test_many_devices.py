@@ -1,5 +1,6 @@
 """A pool of more than 16 devices."""
 
+import itertools
 from datetime import datetime
 
 import pytest
@@ -69,10 +70,12 @@ def test_a_host_is_watched_on_a_device_where_its_agent_rested(configure):
     def resting_on(device):
         return [head for head in range(4) if seconds_between_beats(cluster, head, device) > 1]
 
-    # A hash chooses the homes. Each device is a home to two of the four hosts.
-    wait_until(lambda: all(len(resting_on(device)) == 2 for device in range(8)))
-    far = next(device for device in range(8) if 0 in resting_on(device))
-    resting = resting_on(far)
+    def resting_on_each():
+        """A hash chooses the homes. Each device is a home to two of the four hosts."""
+        seen = list(itertools.takewhile(lambda heads: len(heads) == 2, map(resting_on, range(8))))
+        return len(seen) == 8 and seen
+
+    far, resting = next(each for each in enumerate(wait_until(resting_on_each)) if 0 in each[1])
     cluster.tenure("health")
     cluster.devices[far].restart()
     claims = [worker.claim(BLOCKS, wait=True, timeout=20) for _ in range(8)]
