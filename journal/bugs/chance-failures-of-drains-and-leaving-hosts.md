@@ -11,6 +11,7 @@ Each was a test that raced with its own set-up. No assertion changed.
 | `test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave` | The heir needs every block of one device. Probably a sibling's record still counted a block on the other | Holds of 800 ms | The sibling closes first |
 | `test_a_deleted_value_does_not_come_back_from_the_heir_of_a_killed_keeper` | `host drain --wait 0s` waits 10 s for the counts if the last block has gone by its first look. A trapped link is given up after 5 s | Holds of 800 ms, in most runs | The keeper is paused until the command ends |
 | `test_a_full_pools_drain_keeps_its_values_on_a_device_throughout[the heir is drained]` | The next heir joined while the leaver's link was trapped. A trap of 0.9 to 1 s let the receipt pass the census just as the wait for latecomers ended | One plain run, and then traps of that length | It joins before the drain |
+| `test_a_drains_request_that_an_undrain_overtakes_asks_for_nothing` | If the undrain took a second, the drain gave up on its trapped request, posted another, and ended first | Random delays of the commands, and holds of 150 ms | The drain is paused until its request has landed |
 
 **Wrong guesses.** The ninth block looked like a miscount across the keeper's restart, but it went before the restart. The last race was first looked for with traps of 1 to 1.6 s, which all pass: after 1 s the link counts as silent, and the leaver waits.
 

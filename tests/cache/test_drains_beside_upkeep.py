@@ -14,6 +14,7 @@ import tenure
 from faults import paused
 from harness import BLOCK, TENURE, native_env, pause, wait_until, watch
 from keepers import keeper_paused, log_of, restart_keeper, stop_keeper
+from remote import start_pausable
 from sharing import WAITS_FOR_HOLDERS, first_host_no_member, start_members, start_sharing, trap_manifest
 from values import KIB, value_of
 from wiretap import OPS, Trap, Wiretap
@@ -93,11 +94,13 @@ def test_a_drains_request_that_an_undrain_overtakes_asks_for_nothing(configure, 
         cluster.tenure("device", "undrain", 1)
         tap.traps.append(request := Trap(posts_the_request, 0, 0))
         argv = [TENURE, "device", "drain", "0", "--wait", "10h", "--dir", cluster.dir]
-        with subprocess.Popen(argv, env=native_env()) as drain, contextlib.ExitStack() as stack:
+        with start_pausable(argv, env=native_env()) as drain, contextlib.ExitStack() as stack:
             stack.callback(drain.kill)
             request.wait()
+            pause(drain.pid)  # or it could give up on the request, and post another before the undrain
             cluster.tenure("device", "undrain", 0)
             request.let_go()
+            drain.send_signal(signal.SIGCONT)
             assert drain.wait() == 1
         assert not watch(lambda: cache.stats().evictions, 2)
 
