@@ -262,7 +262,11 @@ def test_an_heirs_next_keeper_copies_what_the_last_could_not(tapped, member, how
     assert leave(cluster, 0)["passed_on"] == 1 and other.get("key") == SECRET
 
 
-def test_a_host_that_chose_its_heir_before_another_left_chooses_again(configure, member):
+OLD_BID = [pytest.mark.long, pytest.mark.xfail(reason="bids do not age", strict=False)]
+
+
+@pytest.mark.parametrize("bids_again", [True, pytest.param(False, marks=OLD_BID)])
+def test_a_host_that_chose_its_heir_before_another_left_chooses_again(configure, member, bids_again):
     cluster = configure(hosts=4, transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:
         start_sharing(cluster)
@@ -277,7 +281,10 @@ def test_a_host_that_chose_its_heir_before_another_left_chooses_again(configure,
         with contextlib.ExitStack() as stack:
             with keeper_paused(caches[0]):
                 assert leave(cluster, 1)["passed_on"] == 1
-                stack.enter_context(keeper_paused(caches[3]))  # or its refusal would meet an old bid
+                if bids_again:
+                    stack.enter_context(keeper_paused(caches[3]))  # or its refusal would meet an old bid
+                else:
+                    time.sleep(3)  # so that the pause outlasts the time between two values
                 proposal.let_go()
                 bid = trap_frame(tap, "letter", struct.pack("<Q", 6), head=2)
             bid.wait()
