@@ -17,7 +17,7 @@ These tests were left as they are. Each failed on two cores that it shared with 
 
 | Test | How it failed | With more room |
 |---|---|---|
-| The short histories | "Stalls excused most of this run", or `quota --timeout 2s` never completed | They passed on four cores, with stalls of 26% at most |
+| The short histories | "Stalls excused most of this run", or `quota --timeout 2s` never completed | They passed on four cores, with stalls of 45% at most, and mostly under 11% |
 | `test_many_devices_are_one_pool[*-64]`, under TSan | The agents did not attach in 60 s | It passed on four cores |
 | The benchmark's `test_faults_on_hosts`, under TSan with stalls | A killed agent took 5.7 s to start, and its host was fenced for silence | It passed on four cores |
 | `test_a_full_pool_is_shared_with_a_newcomer`, likewise | The shares were not even in 30 s | It took 9 s at most |
