@@ -73,6 +73,12 @@ def worker():
     by_way(table("data_speed", "--rounds", 2, "--only", "^(?!sockets, plain)"), cell)
 
 
+def small():
+    """A closer look at encrypted values of 643 KiB."""
+    rows = table("data_speed", "--kib", 643, "--rounds", 11, "--only", "^encrypted, (C|Python|cache in C)|sockets, encrypted, 1")
+    by_way(rows, lambda _, write, _cpu, read, cpu: f"{first(write)}/{first(read)}")
+
+
 def prefix(*flags):
     """First load/second load in GB/s, and the second's CPU, for each size."""
     by_way(table("prefix_speed", "--rounds", 1, *flags), lambda _, one, _cpu, two, cpu: f"{first(one)}/{first(two)}/{cpu}")
@@ -127,6 +133,49 @@ def inserts():
     print()
 
 
+def returning():
+    """1,024 hosts are killed at 6 s and started from 11 s on. The percentage held in each second from 10 s."""
+    workload = measure.load("half-reboot")
+    workload["pool"]["size"] = "4TiB"
+    workload["hosts"] |= {"count": 1024, "workers": 1}
+    workload["phase"] = [{"name": name, "seconds": seconds, "rate": 36000, "fill": fill} for name, seconds, fill in
+                         [("roomy", 1, 0.95), ("full", 5, 9), ("away", 5, 9), *((f"back{n}", 1, 9) for n in range(14)), ("after", 3, 9)]]
+    workload["fault"] = [{"at": 6, "action": "kill", "target": "host", "count": 1024, "seconds": 5}]
+    report = bench(workload, "take", "--server-cores 8")
+    show("return", report, ["full", "after"], "p99", "worst_second", "held_pct")
+    print(" held", *(round(100 * share) for share in report["held_share_by_second"][10:]))
+    print(" hosts with no block", *(report["phases"][f"back{n}"]["held_blocks_by_host"].count(0) for n in range(14)))
+    print(" healthy fenced", report["healthy_hosts_fenced"])
+
+
+def faults():
+    """Take p99, its worst second, p99 until written, and the percentages served at once and refused."""
+    measure.WAYS["job"] = ["tenure", "--reserve", "auto", "--encrypt"]
+    for name in "eight-heavy", "eight-faults":
+        report = bench(measure.load(name), "job")
+        phases = [phase for phase in report["phases"] if phase not in ("roomy", "filling")]
+        show(name, report, phases, "p99", "worst_second", "written_p99", "at_once_pct", "kv_refused_pct")
+
+
+def twice():
+    """GB/s and the p99 of refusals as busy. Then light hosts' take p99 and p99 until written."""
+    args = argparse.Namespace(build=ROOT / "build", options="")
+    for name, keys in ("bytes/overload", ["good_gb_per_s", "busy_p99"]), ("bystanders", ["small_p99", "small_written_p99"]):
+        workload = measure.load(name)
+        measure.fit(workload, "encrypted", args)
+        show(name, bench(workload, "encrypted"), ["flat-out", "double", "deaths", "alone"], *keys)
+
+
+def waiting():
+    """Of each kind of large claim: asked, refused, and the p50 and p99 in ms."""
+    for name, kind in bench(measure.load("waiting-runs"), "take")["phases"]["full"]["kinds"].items():
+        print("waiting", name, kind["asked"], kind["refused"], *(round(kind["claim_us"][p] / 1e3, 1) for p in ("p50", "p99")))
+
+
+def plain(script, *flags):
+    print(re.sub(r" \([^)]*\)| µs|\| ", "", output(sys.executable, script, *flags)).replace(" \n", "\n"), end="")
+
+
 def stolen():
     return int(Path("/proc/stat").read_text().split()[8]) / 100
 
@@ -136,6 +185,6 @@ for part in sys.argv[1:]:
     name, *flags = part.split(",")
     try:
         globals()[name](*flags)
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         print("FAILED", repr(error)[-200:])
     print(f"#{name} {time.monotonic() - began:.0f}s stolen {stolen() - before:.0f}", flush=True)
