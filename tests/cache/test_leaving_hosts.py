@@ -393,6 +393,27 @@ def test_a_get_that_has_read_its_hints_outlasts_their_host(tapped, member):
         assert all(found.result()) and not missing(heir, values)
 
 
+@pytest.mark.long
+def test_a_get_hits_though_its_value_passes_through_its_own_host(tapped, member):
+    cluster, tap = tapped
+    leaver, getter, _ = (member(cluster, head) for head in range(3))
+    cluster.tenure("quota", 2, 0)
+    values, to_find = fill(leaver, "key", 1), struct.pack("<2Q", 1, 1)
+    ask = trap_frame(tap, "letter", to_find, head=1)
+    with ThreadPoolExecutor() as pool:
+        found = pool.submit(getter.exists_many, values)
+        ask.wait()
+        leave(cluster, 0)
+        cluster.tenure("quota", 2, "none")
+        canvass = trap_frame(tap, "letter", to_find, head=1, skip=1)
+        canvass.sent = 1  # so only its answers wait
+        ask.let_go()
+        canvass.wait()
+        assert leave(cluster, 1)["passed_on"] == 1
+        canvass.let_go()
+        assert all(found.result())
+
+
 def test_an_empty_private_value_does_not_hold_up_a_host(configure, open_cache):
     cluster = start_members(configure, hosts=1)
     assert open_cache(cluster).set("empty", b"")

@@ -39,8 +39,8 @@ struct SharedSpace::Batch {
         count(std::min(kMostHintsAtOnce, keys.size() - start)),
         hints(lines, sort_out(keys, aim, patience)) {}
 
-  // For those of `whole` whose own copies have failed. Sends for their hints.
-  Batch(const Batch& whole, Keys keys, const std::function<bool(size_t)>& has_failed)
+  // For some of those of `whole`. Sends for their hints.
+  Batch(const Batch& whole, Keys keys, std::span<const size_t> places)
       : lines(whole.lines),
         board(whole.board),
         view(whole.view),
@@ -48,19 +48,26 @@ struct SharedSpace::Batch {
         first(whole.first),
         count(whole.count),
         hints(lines, [&]() -> std::span<const KeyHash> {
-          for (const OwnValue& value : whole.here) {
-            if (has_failed(value.at)) seek_elsewhere(value.at, names.shared(keys[value.at]));
-          }
+          for (const size_t at : places) seek_elsewhere(at, names.shared(keys[at]));
           return hashes;
         }()) {}
 
   // Has `ask` seek those at the other holders whose own copies have failed.
   void retry_elsewhere(Keys keys, const std::function<bool(size_t)>& has_failed, const Step& ask) const {
-    if (std::ranges::none_of(here, has_failed, &OwnValue::at)) return;
-    Batch failed(*this, keys, has_failed);
+    std::vector<size_t> places;
+    for (const OwnValue& value : here) {
+      if (has_failed(value.at)) places.push_back(value.at);
+    }
+    // A copy may have come meanwhile, and gone on because this host leaves too.
+    if (inheritances() != inheritances_before)
+      std::ranges::copy_if(elsewhere, std::back_inserter(places), std::cref(has_failed));
+    if (places.empty()) return;
+    Batch failed(*this, keys, places);
     lines.wait();
     ask(failed);
   }
+
+  uint64_t inheritances() const { return view.index ? view.index->header().inheritances.load() : 0; }
 
   void seek_elsewhere(size_t at, const HashedKey& name) {
     elsewhere.push_back(at);
@@ -108,6 +115,7 @@ struct SharedSpace::Batch {
   Lines& lines;
   Switchboard& board;
   const HostAccess::IndexAndWorker view;
+  const uint64_t inheritances_before = inheritances();
   const KeyNames names;
   const size_t first;  // this and the other places are among the call's keys
   const size_t count;
