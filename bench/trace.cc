@@ -30,8 +30,8 @@ std::vector<std::vector<TraceRequest>> load_trace(const std::filesystem::path& f
                                                   uint32_t workers, uint64_t seed) {
   std::ifstream in(file);
   if (!in) {
-    throw std::invalid_argument(fmt::format(
-        "cannot read {}; workloads/README.md says where to get a trace", file.string()));
+    throw std::invalid_argument(
+        fmt::format("cannot read {}; workloads/README.md says where to get a trace", file.string()));
   }
   std::vector<TraceRequest> all;
   std::string line;
