@@ -142,5 +142,27 @@ Most were run under two seeds of stalls in the release build. With the monitor's
 The new fault test passed under three seeds, and two under TSan.
 
 One of those 400 seeds failed another check, and was not traced. In seed 213, at `6cb45069`, a drain that had room and met no fault counted six values as dropped out of reach.
+Seed 902 later showed the same count, and [that bug has been mended](bugs/heir-that-leaves-quickly-counts-as-lost.md). That it was also the cause in seed 213 is not confirmed.
 
 `241d016c` came after that review, and had another reader. It is looser with good reason: an insert of five blocks that finds claims of 1, 1, 1, 1 and 3 must end all five, and only the victims that make up its size are excused.
+
+## A fourth review, for the release
+
+A model that wrote none of them read the last changes to checks, and the manual's rewritten examples, which are tests too. Every verdict rests on reading.
+
+| Change | Verdict |
+|---|---|
+| Hot values may go if the keeper logs that moving freed no block for 0.2 s | Looser, with reason: the reference says so. The excuse is the keeper's own word, but one test still demands that moves paid for some blocks. That comparison could read the log too early. **Mended** |
+| With a debt, a delete's answer is compared with a touch just before it | Looser, with the same reason. With no debt every value must still be there |
+| A paused giver hears a fresh bid before its refusal | **It avoids a fault:** bids do not age. That is a known issue now, and the old scene is a long test that is expected to fail |
+| In two tests of drains with no block to spare, a bystander closes first, or has used up its quota | **They avoid a fault:** its record costs a moving cache a block, though there is room. That is a known issue now, with no test |
+| `restart_full_heir` sets a quota across the restart | **It avoids a fault:** the next keeper knows no capacity until its user is back. That is a known issue now, with no test. The counts are judged as before |
+| The manual's examples | Looser. Most caches wait 10 s or more, not 1 s. The runbook's staged faults are gone, and the claim that other tests stage each was not checked. The quick start's bound of 440 blocks is a test of its own |
+| `await_loss`, `await_listening` | As strict. Both only wait, and the counts are judged as in 0.5.1, where three of that file's tests were expected to fail |
+| An heir's keeper is paused before its user closes; a doubt is tested once the keeper is on the roll; a second heir starts before the drain; a keeper or a command is paused while a command runs | As strict. Each test raced with its own set-up, and no assertion changed |
+| The ledger's heir has the room that the test assumes | As strict: no value may be gone. The cases with odd seeds still have full heirs |
+| A keeper is stopped before its log is counted; the page is read in the script that changes it; the far device is chosen by what the wait saw; tests that read a page follow it | As strict |
+| An erase of a moving value must say that it was there; the links of pages beside the code | Stricter |
+
+It also read the product's last changes and the new tests, for faults and for failures by chance. Two examples gave a holder only 1 s to answer, and now give it longer. It found no fault in the product.
+One cost is not in the manual: an heir's accept keeps its doubled timeout, so after three slow surveys it looks for an absent offer for 31 s, where it was 3 s.
