@@ -52,7 +52,7 @@ GrantReader::Devices GrantReader::survey(const Worker& worker, Instant since, st
     }
     const worker::FairShare& share = core.room().share();
     if (share.figures() && !devices.lacks_one &&
-        (may_grant & ~worker::DeviceSet(share.figures()->counted)).none())
+        (may_grant & ~worker::DeviceSet(share.latest()->counted)).none())
       devices.share = share.limit();
     devices.report = survey.drain_report();
     const std::optional<size_t> one = only ? device_of(router, only) : std::nullopt;
