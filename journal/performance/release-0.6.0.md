@@ -1,12 +1,12 @@
 # The figures of 0.6.0
 
-These are the runs behind [the performance page](../../docs/performance.md). Capacity, overload and the main job through faults are in [the measurement before](after-the-second-redesigns.md), of practically the same code.
+These are the runs behind [the performance page](../../docs/performance.md). Capacity and overload are in [the measurement before](after-the-second-redesigns.md), of practically the same code.
 
 **Method.** 0.5.1 (`b028f475`) and 0.6.0 took turns, three times, in a fresh guest with 32 AMD EPYC cores that ran nothing else, over loopback. The guard, the log and the modelled latency were on.
 Both ran [one script](release-0.6.0.py), whose parts the headings name, with 0.6.0's workloads and timing programs. Each had its own `tenure-bench`. The code timed as 0.6.0 lacks the last day's fixes, which are mostly of floors and of leaving hosts.
 
 Cells list the runs in order, and verdicts go by medians. Times are in µs unless a row says otherwise. No run failed or reported a broken promise.
-The guest waited for its host's cores for 2, 6 and 8 s in 0.5.1's runs of `pool job reboot`, and for 4, 2 and 5 s in 0.6.0's. In the other parts it waited for 0.2 s at most.
+[The later sections](#the-second-guest) had other guests. The first waited for its host's cores for 2, 6 and 8 s in 0.5.1's runs of `pool job reboot`, and for 4, 2 and 5 s in 0.6.0's. In the other parts it waited for 0.2 s at most.
 
 ## What got slower
 
@@ -19,8 +19,10 @@ None of these was traced.
 | The longest from a fence until its blocks are free, ms | 19 | 28 | In two pairs. 0.5.1's worst was 101 |
 | Cores for those 384 hosts, when calm | 13.4 | 15.5 | In every pair |
 | `write_async` of 64 B from a worker that sleeps: p50 | 112 | 172 | In every pair. Its p99 rose from 291 to 410 |
-| Loads of a host's own prefix | | 8 to 12% slower | By the geometric mean of five interfaces. Bare sockets moved by +1 to −26% |
-| Encrypted reads of 643 KiB from C++, GB/s | 2.9 | 2.3 | In every pair, but by 6% over all eight interfaces |
+| **Encrypted reads of 643 KiB from C++, GB/s** | 3.3 | 2.5 | In every pair of both guests. In the second, C, Python and the cache lost 16 to 30% too, and one bare socket nothing. In the first, the mean of eight interfaces lost only 6% |
+| Their writes | 2.9 | 2.5 | In every pair of the second guest, and not in the first |
+| Loads of a host's own prefix | | 8 to 24% slower | In both guests. Four bare sockets were up to 26% slower beside 0.6.0, so the cause may not be the cache |
+| **Light hosts' p99 until written, alone in a full pool, ms** | 0.40 | 1.26 | In every pair, though 0.5.1's runs were the more disturbed. Beside a flood it is 1.3 in both |
 | One process's gets of 64 B over TCP, thousands a second | 50 | 43 | In two pairs, though the median get fell from 21 to 18 µs |
 
 The pool that is read ten times moved 14% and 3% less in two pairs, and as much in the third.
@@ -31,21 +33,22 @@ The pool that is read ten times moved 14% and 3% less in two pairs, and as much 
 |---|---|
 | **A full pool** | |
 | At two and five times the best rate | [Met in eight loads, and missed in three](after-the-second-redesigns.md#overload) |
-| 1,024 hosts return, and serve within 10 s | Not run. [An earlier build](../news-in-replies.md#all-hosts-return-at-once) met it |
+| 1,024 hosts return, and serve within 10 s | **Met** by the median: 7, 8 and 12 s. Nobody healthy was fenced |
 | A quarter of the devices are slow | Not run. An earlier build [missed it](../news-in-replies.md#lateness) |
 | 16 times the devices cost twice the packets | Not run. An earlier build [missed it](../news-in-replies.md#an-idle-full-pool) |
 | 95% of one LRU's hits | Not run |
-| Waiting claims of 1 GiB | Not run |
-| Earlier workloads are no slower | **Missed** on `half-reboot`. Met on `eight` and `read-once`, and within 4% on `read-often` |
+| 99% of waiting claims of 1 GiB are granted within 2 s | **Met,** with claims of 200 MiB to 2 GiB: p99 was 1.6 s, and none was refused |
+| Earlier workloads are no slower | **Missed** on `half-reboot` and `bystanders`. Met on `eight` and `read-once`, and within 4% on `read-often` |
 | **Capacity** | |
 | Three times the written takes on four cores | [Met unencrypted, and missed encrypted](after-the-second-redesigns.md#capacity): 3.4 and 2.8 |
 | Five times on one core, over shared memory | There, met at the highest step, and missed up to the first miss |
 | Claims: twice 0.5.1's, and twice Valkey's | There, met and missed |
-| The main job's take p99 within twice `noop`'s | **Missed:** 3.2 times, and 20 in bursts |
-| Its p99 until written within twice `echo`'s | **Missed:** 2.05 times, and 8.7 in bursts |
+| The main job's take p99 within twice `noop`'s | **Missed:** 3.2 times, and 20 in bursts. Through faults it is 2.8 to 4.1 times the first guest's calm `noop` |
+| Its p99 until written within twice `echo`'s | **Missed:** 2.05 times, and 8.7 in bursts. Through faults it is 1.9 to 3.5 times the first guest's calm `echo` |
 | A third less CPU for an insert | **Missed:** 1% less here, and 8% in the measurement before |
-| Whole blocks are no worse | **Met** |
-| Light hosts beside a flood, and idle devices' CPU | Not run |
+| Whole blocks are no worse | **Met** from 2 MiB up. Values of 643 KiB are slower |
+| Light hosts beside a flood are no worse | **Met** for takes. Until written, 1.33 ms against 1.34 is no fair test, since 0.5.1's runs were disturbed. Its least disturbed had 1.02 |
+| Idle devices' CPU is no worse | **Met** |
 | A pool that has run for ten minutes | Not run. One of 8.6 minutes was no slower |
 | From Python too | **Met:** C and Python insert as fast as C++ |
 | **Prefixes** | |
@@ -53,7 +56,8 @@ The pool that is read ten times moved 14% and 3% less in two pairs, and as much 
 | For at most 15% more CPU | **Met** in 14 cells of 15 |
 | A first load at 80% of bare sockets | **Met** in all |
 | Twice Valkey from 4 MiB, and level at 643 KiB | **Missed** in all: 50 to 64% of it |
-| Eight workers, and a round trip of 1 ms | Not run |
+| Eight workers, in C++ | Another host's is 98, 91 and 99% of a host's own: **met.** A first load is 91, 75 and 95% of bare sockets: **missed** at 4 MiB |
+| A round trip of 1 ms, in C++ | **Missed:** 78, 63 and 104% of a host's own, and 66, 62 and 73% of bare sockets |
 | The time to the first token, beside a GPU | Not run |
 
 ## The main job: `job`
@@ -244,3 +248,121 @@ Cells are writes/reads, in GB/s. Each is the median of two passes.
 | Bare sockets, 4 at once | 0.83+0.65/0.60+0.56; 0.82+0.78/0.61+0.57; 0.89+0.72/0.68+0.64 | 0.86+0.85/0.78+0.76; 0.86+0.79/0.77+0.74; 0.68+0.64/0.65+0.63 |
 | Valkey, unencrypted | 0.30+0.69/0.26+0.62; 0.31+0.23/0.29+0.30; 0.40+0.88/0.40+0.82 | 0.29+0.25/0.35+0.41; 0.27+0.67/0.24+0.62; 0.25+0.35/0.29+0.32 |
 | Bare copies, 4 at once | 0.17+0.00/0.14+0.00; 0.18+0.00/0.18+0.00; 0.17+0.00/0.18+0.00 | 0.18+0.00/0.17+0.00; 0.17+0.00/0.19+0.00; 0.14+0.00/0.15+0.00 |
+
+## The second guest
+
+**† marks a run in which the guest lost 20 s or more to its host. Do not trust those.** By bad luck or by its own load, that was every run of `returning` and `faults` with 0.5.1, so those compare nothing.
+
+| Seconds lost | 0.5.1 | 0.6.0 |
+|---|---|---|
+| `returning` | 620†; 46†; 167† | 0; 4; 8 |
+| `faults` | 430†; 34†; 175† | 0; 1; 1 |
+| `twice` | 106†; 1; 224† | 0; 0; 0 |
+| `waiting` | 0; 0; 4 | 0; 0; 0 |
+| `small`, `prefix` and the idle devices | 0; 0; 1 | 0; 6; 6 |
+
+### 1,024 hosts return: `returning`
+
+The benchmark starts the hosts one after another, and takes no sample meanwhile. So its counts for those seconds are of a later moment, and are left out here.
+
+| | 0.5.1, all † | 0.6.0 |
+|---|---|---|
+| Seconds until every host holds blocks | Over 14 in all. 337; 18; 50 hosts had none then | 7; 8; 12 |
+| Held at the end, % | 61; 67; 60 | 97; 96; 96 |
+| Take p99 before the kill, ms | 5,473; 569; 3,614 | 4.4; 10.8; 7.1 |
+| In its worst second | 7,188; 975; 4,161 | 113; 89; 956 |
+| Take p99 from 14 to 17 s after the return, ms | 7,353; 2,859; 6,714 | 1.0; 1.3; 1.8 |
+| Healthy hosts fenced | 0 | 0 |
+
+### A long tail, and faults: `faults`
+
+Cells are take p99/its worst second/p99 until written. All are encrypted. 0.6.0 refused 0.00% in every phase, and 0.5.1 at most 0.03%.
+
+| | 0.5.1, all †, in ms | 0.6.0, in µs |
+|---|---|---|
+| `eight-heavy` | 92/138/277; 1.8/2.0/48; 11/19/64 | 316/338/660; 431/455/858; 390/402/797 |
+| Takes served at once, % | 89.5; 98.0; 96.5 | 98.8; 98.6; 98.7 |
+| `eight-faults`, steady | 12/12/233; 0.7/1.2/9.1; 4.4/9.7/33 | 249/256/522; 296/308/628; 280/285/598 |
+| Hosts pause | 240/617/3,398; 0.4/0.4/1.4; 4.2/9.3/32 | 254/294/557; 299/357/653; 279/328/620 |
+| A device restarts | 301/372/1,684; 0.6/0.9/28; 6.5/9.6/101 | 339/584/926; 457/1,232/1,283; 412/850/1,149 |
+| Managers and agents restart | 25/61/570; 0.5/0.6/12; 8.4/20/52 | 295/312/623; 371/398/784; 344/362/746 |
+
+### Twice the capacity, waiting claims and idle devices: `twice`, `waiting`
+
+| | 0.5.1 | 0.6.0 |
+|---|---|---|
+| `bytes/overload`, GB/s: flat out | 7.53†; 9.60; 8.31† | 10.70; 10.63; 10.65 |
+| At twice that | 8.09†; 9.53; 8.19† | 10.46; 10.78; 9.98 |
+| With deaths | 9.25†; 9.20; 7.54† | 10.18; 10.31; 9.56 |
+| Refusals' p99, ms: at twice; with deaths | 231/88†; 113/168; 129/178† | 174/147; 159/178; 143/210 |
+| `bystanders`, take p99/until written: others flat out | 260/768†; 312/914; 2,163/4,317† | 296/1,381; 227/1,369; 263/1,404 |
+| Others at twice that | 244/1,337†; 326/1,022; 2,185/4,168† | 256/1,291; 274/1,478; 255/1,333 |
+| Alone | 130/336†; 146/395; 178/469† | 123/1,264; 134/1,092; 145/1,503 |
+| `waiting-runs`: of 154 contiguous claims, refused | 86; 87; 88 | 0; 0; 0 |
+| Their p50/p99, ms | 747/5,164; 540/6,100; 621/5,696 | 95/1,577; 91/1,443; 103/1,611 |
+| Of 43 scattered ones, refused | 20; 20; 25 | 0; 0; 0 |
+| Their p99, ms | 10,000 in all | 301; 341; 241 |
+| Cores of 16 idle devices/of all processes: 4 hosts | 0.26/0.32; 0.24/0.30; 0.28/0.35 | 0.24/0.29; 0.28/0.33; 0.29/0.35 |
+| 64 hosts | 0.52/0.81; 0.46/0.72; 0.55/0.85 | 0.46/0.70; 0.51/0.76; 0.46/0.69 |
+
+### A closer look at 643 KiB: `small`
+
+Cells are encrypted writes/reads in GB/s, each the median of eleven passes.
+
+| | 0.5.1 | 0.6.0 |
+|---|---|---|
+| C++ | 2.92/3.33; 2.94/3.43; 2.61/3.32 | 2.56/2.57; 2.50/2.49; 2.15/2.33 |
+| C | 2.90/3.35; 2.98/3.42; 2.57/2.82 | 2.35/2.57; 2.22/2.35; 2.24/2.35 |
+| The cache in C++ | 1.99/2.56; 1.95/2.88; 1.83/2.49 | 1.67/2.16; 1.73/2.01; 1.75/2.14 |
+| Python | 2.65/3.00; 2.88/3.28; 2.83/3.10 | 2.67/2.41; 2.34/2.12; 2.17/2.22 |
+| One bare socket | 1.41/1.37; 1.38/1.37; 1.42/1.75 | 1.49/1.65; 1.32/1.57; 1.34/1.37 |
+
+### More prefixes: `prefix`
+
+Cells are the first load/the second, in GB/s, and the second's CPU seconds a GB.
+
+| | | 643 KiB | 4 MiB | 32 MiB |
+|---|---|---|---|---|
+| Medians of five: C++, own | 0.5.1 | 4.59/4.84/1.48; 4.59/4.66/1.50; 4.10/4.35/1.61 | | 5.19/5.48/1.38; 4.96/5.14/1.51; 4.85/4.90/1.48 |
+| | 0.6.0 | 3.89/4.02/1.73; 3.50/3.54/1.98; 3.80/3.53/1.83 | | 4.57/4.49/1.68; 4.43/4.88/1.58; 3.74/3.99/1.87 |
+| LMCache, own | 0.5.1 | 4.65/4.49/1.59; 4.14/4.33/1.59; 3.75/3.75/1.66 | | 5.18/5.15/1.47; 5.07/5.10/1.46; 4.94/4.60/1.45 |
+| | 0.6.0 | 4.09/4.09/1.58; 3.29/3.38/1.92; 3.31/3.61/1.69 | | 4.37/4.20/1.72; 4.34/4.40/1.60; 4.00/4.02/1.81 |
+| Four bare sockets | 0.5.1 | 4.51/4.96/1.39; 4.40/4.50/1.42; 3.71/3.95/1.67 | | 4.49/4.98/1.24; 3.87/4.35/1.46; 4.00/3.95/1.54 |
+| | 0.6.0 | 3.77/3.98/1.62; 2.96/3.53/1.90; 3.31/3.97/1.69 | | 3.66/3.56/1.74; 3.63/3.63/1.70; 3.35/3.52/1.96 |
+| Eight workers: own | 0.5.1 | 4.28/4.89/1.52; 3.50/4.58/1.67; 4.59/5.23/1.46 | 4.54/5.74/1.35; 4.28/4.55/1.66; 4.51/4.23/1.65 | 5.20/5.30/1.40; 4.05/5.51/1.37; 4.79/4.72/1.56 |
+| | 0.6.0 | 4.06/4.85/1.55; 3.28/4.88/1.53; 3.89/4.64/1.65 | 4.77/4.74/1.50; 3.93/4.26/1.74; 3.88/4.63/1.57 | 3.75/5.00/1.58; 4.83/4.96/1.55; 3.65/4.30/1.64 |
+| Another's | 0.5.1 | 2.51/2.38/2.77; 2.02/2.79/2.41; 2.33/2.59/2.48 | 2.05/2.36/2.59; 2.56/2.67/2.38; 1.94/2.65/2.60 | 2.64/2.96/2.22; 2.62/3.15/2.05; 2.44/3.00/2.26 |
+| | 0.6.0 | 4.26/4.77/1.53; 4.05/5.01/1.53; 3.93/4.28/1.68 | 5.58/5.10/1.41; 3.94/3.75/1.79; 3.46/4.22/1.69 | 4.31/4.98/1.57; 4.43/4.92/1.56; 4.18/4.41/1.64 |
+| Four bare sockets each | 0.5.1 | 4.94/3.85/1.52; 4.02/5.57/1.30; 4.95/4.82/1.48 | 5.37/5.10/1.40; 4.52/4.51/1.42; 5.18/4.63/1.43 | 5.39/4.88/1.50; 4.98/4.75/1.50; 5.31/4.77/1.45 |
+| | 0.6.0 | 3.41/3.53/1.46; 4.95/4.83/1.43; 4.47/3.47/1.59 | 5.68/4.86/1.45; 5.23/4.07/1.56; 3.30/4.58/1.57 | 4.52/4.97/1.48; 4.92/4.65/1.53; 3.71/3.49/1.84 |
+| A round trip of 1 ms: own | 0.5.1 | 2.75/3.12/1.84; 2.66/2.55/1.71; 2.22/1.80/1.88 | 2.78/3.05/1.86; 3.02/3.05/1.80; 2.44/2.40/2.01 | 3.25/3.25/1.49; 3.01/3.24/1.84; 2.75/3.03/1.92 |
+| | 0.6.0 | 2.62/2.27/2.01; 2.40/2.37/1.93; 2.42/2.24/2.09 | 2.64/2.84/1.79; 2.96/2.50/1.98; 2.82/2.62/1.79 | 2.65/2.47/1.80; 2.32/3.39/1.75; 2.55/2.48/1.95 |
+| Another's | 0.5.1 | 1.65/1.62/2.78; 1.50/1.52/3.00; 1.43/1.42/3.20 | 1.43/1.48/2.92; 1.63/1.64/2.68; 1.47/1.35/3.23 | 2.08/2.28/1.94; 1.84/2.11/2.18; 1.62/1.99/2.20 |
+| | 0.6.0 | 1.80/1.76/1.90; 1.85/1.46/2.08; 1.70/1.78/2.17 | 1.98/1.89/1.37; 1.68/1.61/1.94; 1.88/1.65/1.72 | 2.28/2.78/1.86; 2.49/2.58/1.72; 2.32/2.53/1.96 |
+| Four bare sockets | 0.5.1 | 3.17/3.36/1.69; 3.25/3.10/1.68; 2.60/2.82/1.88 | 3.22/3.57/1.59; 3.35/3.25/1.80; 2.63/2.77/1.89 | 3.87/4.04/1.61; 3.13/3.65/1.93; 3.29/2.96/1.95 |
+| | 0.6.0 | 2.72/3.10/1.78; 2.84/2.72/1.91; 2.68/2.99/1.84 | 2.93/3.09/1.65; 3.05/3.06/1.80; 3.01/2.95/1.90 | 3.16/3.78/1.79; 3.47/3.86/1.74; 2.55/2.46/1.73 |
+
+### Two runs only
+
+Time ran out before the third. These are the main rows of `worker_speed.py --transport tcp`.
+
+| | 0.5.1 | 0.6.0 |
+|---|---|---|
+| A take and its drop, ns | 237; 254 | 158; 209 |
+| Claim and release: 1 block; 400; 11,280 | 41/92/1,191; 39/108/1,647 | 39/68/955; 45/80/1,040 |
+| 256 claims at once | 293; 392 | 259; 255 |
+| Each of 64 asyncio tasks' | 73; 89 | 77; 76 |
+| 32 pages of 4 KiB at once, write/read | 141/129; 185/145 | 114/98; 124/156 |
+| Write/read 64 B | 18/15; 18/20 | 19/18; 22/20 |
+| 64 KiB | 35/33; 81/73 | 49/48; 48/47 |
+| 2 MiB | 441/309; 453/383 | 498/366; 387/296 |
+| 1 GiB, ms | 107/94; 115/127 | 129/114; 139/114 |
+
+`pool_wide.py crowd --hosts 64` ran only with 0.6.0, and lost 46† and 61† s. No get missed.
+
+| 63 hosts read | The holder's p99 alone | Meanwhile |
+|---|---|---|
+| Its prefix, four times a second | 496; 1,882 | 1,544; 1,800 |
+| Their own copies | 462; 582 | 1,489; 1,589 |
+| Its prefix, flat out | 335; 507 | 5,803; 5,470 |
+| Their own copies | 410; 520 | 13,000; 27,000 |
