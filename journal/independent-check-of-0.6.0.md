@@ -94,3 +94,9 @@ Each count came about 5 s after the faults. Six seconds later, with no more sets
 - A leave that raced a clear counted one value as dropped for lack of room, in a pool with plenty. It did so once in ten tries, and no value of the other namespace was lost.
 - Before the last fixes, a floor lost 4 of 577 values when a device was paused during a leave. The manual allows whole blocks to go when moves are late.
 - By reading, `namespace set` also does not wait for a keeper whose first device has just lost its memory.
+
+## Again, on the released code
+
+Two small fixes followed the runs above: [a get's second search](bugs/a-get-missed-a-value-that-passed-through-its-host.md) and [a keeper's crash](bugs/keeper-crashes-as-its-figures-lapse.md). So the ten scenarios were run once more at `f3aba631`, with new seeds and the same checker, though not by the model that wrote it.
+They had 249 faults and 990,000 records. Eight broke nothing, and none had a wrong answer, a block with two holders or a lost claim. One showed the floor's loss after a drain.
+In the other [a namespace passed its limit](bugs/limit-is-passed-after-a-device-loses-its-memory.md), which then proved easy to repeat, and older than the last fixes.
