@@ -11,6 +11,9 @@ Both were found by reading, and never seen to fail by chance.
 | `test_a_host_above_its_share_is_marked`, `test_a_workers_name_cannot_reverse_or_pass_for_its_neighbours_figures` | They changed the page's data in one script, and read the page in the next. An answer that was on its way drew the real figures in between. Pausing the manager forced that | One script does both |
 | `test_a_host_is_watched_on_a_device_where_its_agent_rested` | It waited until two hosts rested on each device, and read the logs again to choose them. A late beat in between would make three. Not forced | It uses what the wait saw |
 
+One more failed once, on a busy machine: `ServerTest.AClientThatDoesNotReadSoonCannotSend/Encrypted` sent all of its 200,000 stores. They were zeros, and their echoes are packed to a few dozen bytes each, which the kernel's buffers can just hold.
+That is from reading, and its sibling had the same cause. It now stores noise, under the same bound. No other model has read that change.
+
 ## Failures that only crowding gave
 
 These tests were left as they are. Each failed on two cores that it shared with other tests and with compilers.

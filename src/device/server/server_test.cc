@@ -252,12 +252,13 @@ TEST_P(ServerTest, AClientThatDoesNotReadIsNotServedUntilItDoes) {
 
 TEST_P(ServerTest, AClientThatDoesNotReadSoonCannotSend) {
   RawClient client = raw_client(worker(1));
-  const Bytes store(sizeof(RequestHeader) + 1024);
+  Bytes store(1024);  // which comes back. Zeros would be packed, and the kernel's buffers could hold them all
+  randombytes_buf_deterministic(store.data(), store.size(), Key().data());
   unsigned sent = 0;
   for (unsigned refusals = 0; refusals < 50 && sent < 200'000; ++refusals) {
     for (client.send({}); !client.pipe->stuck() && sent < 200'000; ++sent) {
       client.pipe->output().append(bytes_of(RequestHeader{1024, Op::kStore}));
-      client.send(ByteView(store).first(1024));
+      client.send(store);
       refusals = 0;
     }
     ASSERT_TRUE(serves_others());
