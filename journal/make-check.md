@@ -17,4 +17,4 @@ Both it and the gate now start the longest batches first, by the times of earlie
 | Skipping a batch that has passed with the same programs | Most failures of the gate have been rare races, which only repeats find |
 | Making the ASan build narrow, in place of a narrow build | It would save about four minutes, but the tests of stored memory are left out of narrow builds, and would lose ASan |
 
-**Not measured:** the whole of `make check` on a quiet machine. Beside a load of over 100 on 32 cores, the release build's tests on real processes took 17 minutes.
+**It takes 15.5 minutes,** where the aim was ten. That is one run on 32 cores, with three sources and one file of tests changed, and with other work beside its first two minutes. The unit tests and seeds took 3 minutes, and the tests on real processes 11. Beside a load of over 100 on 32 cores, the release build's tests on real processes took 17 minutes.
