@@ -38,6 +38,7 @@ class CacheArea {
   uint64_t bits_at(Address address, DeviceTime now);
   [[nodiscard]] bool back(Address address, DeviceTime now);
   bool allows(const Caller& caller, const Cas& cas) const;
+  bool awaits_sweep(const Caller& keeper) const;
   bool awaits_next_keeper(Head head) const;
   bool is_on_the_roll(Head head);
   std::array<KeeperRoll, 2> rolls();  // of all, and of the newcomers
