@@ -5,6 +5,7 @@
 
 #include "client/cache/call.h"
 #include "client/cache/keeper_start.h"
+#include "client/cache/silences.h"
 #include "client/library/grant_reader.h"
 #include "core/net/socket.h"
 
@@ -131,6 +132,7 @@ void HostAccess::start_thread() {
 
 void HostAccess::watch() {
   pthread_setname_np(pthread_self(), "tenure-cache");
+  SilenceCheck silences;
   for (Duration pause = kCheckInterval;;) {
     bool in_order = false;
     {
@@ -149,6 +151,7 @@ void HostAccess::watch() {
       }
     }
     report_counts();
+    if (const IndexAndWorker view = known_view(); view.index) silences.tend(*view.worker, *view.index);
     switchboard_.close_idle();
     if (!in_order) connect(kJoinTimeout, Duration::max());
     pause = in_order ? kCheckInterval : kRetryInterval;
