@@ -50,6 +50,7 @@ class LetterBox {
   std::map<Head, size_t> waiting_from_;  // of both
   std::map<uint64_t, Waiting*> sent_;    // by number, those whose end it has yet to be told
   std::vector<uint64_t> ended_;
+  std::map<uint64_t, BoxAddress> lost_;  // by ticket, the senders of letters with ranges that will never come
   DeviceTime moved_at_{};
 };
 

@@ -128,6 +128,7 @@ Status PostOffice::post(const Session& session, ByteView payload, DeviceTime now
   const bool is_modest = bytes_between_[{sender.head, letter.to.head}] < kModestBytes;
   if (std::max(to.waiting_from_[sender.head], from->ended_.size()) >= kMostWaiting ||
       spent + cost > (is_modest ? 2 : 1) * kMostBytesEach) {
+    if (payload.size() > sizeof letter + letter.note_bytes) note_loss(to, letter.ticket, sender);
     return Status::kNoMemory;
   }
 
@@ -200,8 +201,16 @@ PostOffice::Held PostOffice::tell(LetterBox& box, ReplyBuffer& reply, DeviceTime
     box.ended_.resize(box.ended_.size() - count);
     return nullptr;
   }
-  if (judge(box.session_).status != Status::kOk) end_letters(box);
-  if (box.waiting_.empty()) return nullptr;
+  if (judge(box.session_).status != Status::kOk) {
+    end_letters(box);
+    box.lost_.clear();
+  }
+  if (box.waiting_.empty()) {
+    if (box.lost_.empty()) return nullptr;
+    const auto lost = box.lost_.extract(box.lost_.begin());
+    send_part(reply, {.ticket = lost.key(), .from = lost.mapped()}, Part::kCutShort, {}, now);
+    return nullptr;
+  }
   Held letter = std::move(box.waiting_.front());
   box.waiting_.pop_front();
   if (letter->ranges.empty() || letter->cut) {
@@ -312,7 +321,11 @@ void PostOffice::end_letters(LetterBox& box, std::optional<Head> sender) {
     cut(*letter);
     return true;
   };
-  std::erase_if(box.waiting_, ends);
+  std::erase_if(box.waiting_, [&](const Held& letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (!ends(letter)) return false;
+    if (!letter->ranges.empty()) note_loss(box, letter->label.ticket, letter->label.from);
+    return true;
+  });
   std::erase_if(box.passes_,
                 [&](const auto& pass) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return ends(pass.second); });
   note_news(box);
@@ -325,6 +338,13 @@ void PostOffice::refund(LetterBox& box, const Waiting& letter) {
   --box.waiting_from_[sender];
 }
 
+// So that its receiver asks again, and does not take the sender for silent.
+void PostOffice::note_loss(LetterBox& box, uint64_t ticket, BoxAddress sender) {
+  if (!box.number_ || box.lost_.size() == kMostWaiting) return;
+  box.lost_[ticket] = sender;
+  note_news(box);
+}
+
 void PostOffice::cut(Waiting& letter) {
   letter.cut = true;
   if (letter.readers > 0 || letter.tells_end == nullptr) return;
@@ -335,7 +355,7 @@ void PostOffice::cut(Waiting& letter) {
 }
 
 void PostOffice::note_news(LetterBox& box) {
-  const bool has_news = !box.waiting_.empty() || !box.ended_.empty();
+  const bool has_news = !box.waiting_.empty() || !box.ended_.empty() || !box.lost_.empty();
   if (!box.has_news_.exchange(has_news) && has_news) box.wake_();
 }
 

@@ -74,6 +74,7 @@ class PostOffice {
   // All of them, or those of one sender.
   void end_letters(LetterBox& box, std::optional<Head> sender = {}) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void refund(LetterBox& box, const Waiting& letter) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  static void note_loss(LetterBox& box, uint64_t ticket, BoxAddress sender);
   static void cut(Waiting& letter);
   static void note_news(LetterBox& box);
 

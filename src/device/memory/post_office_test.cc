@@ -208,6 +208,21 @@ TEST_F(Letters, ToAStalledReceiverGiveWayWhenTheSendersAllowanceIsSpent) {
   EXPECT_EQ(collect(), kMismatch);
 }
 
+TEST_F(Letters, WithRangesThatAreRefusedOrEndedUnreadAreToldToTheirReceiver) {
+  ASSERT_EQ(ann_.post(kBobs, "note", pieces(3), 5), kOk);
+  const std::string note(kMostNoteBytes, 'n');
+  while (ann_.post(kBobs, note, {}, 2) == kOk) continue;
+  ASSERT_EQ(ann_.post(kBobs, note, pieces(3), 7), kNoMemory);
+  ann_.now += PostOffice::kStalledAfter;
+  ASSERT_EQ(ann_.post(kAnns, note, {}, 2), kOk);
+  for (const uint64_t ticket : {5, 7}) {
+    const auto part = bob_.take().value_or(Correspondent::Part{});
+    EXPECT_EQ(std::tuple(part.label.part, part.label.ticket, part.label.from, part.note),
+              std::tuple(Delivery::Part::kCutShort, ticket, kAnns, ""));
+  }
+  EXPECT_EQ(parts(bob_), "");
+}
+
 TEST_F(Letters, OneMembersFloodOfAsksLeavesRoomForAnothers) {
   while (ann_.post(kBobs, "") == kOk) continue;
   EXPECT_EQ(bob_.post(kBobs, ""), kOk);
@@ -278,6 +293,16 @@ TEST_F(Letters, TheRollHasTheMembersWhoseKeepersLiveThoughTheyDoNotListen) {
   EXPECT_EQ(bob.swap(layout.keepers.start, 0b11, 0), kBadRequest);
   ASSERT_EQ(fence(ann_), kOk);
   EXPECT_EQ(bob.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b10});
+}
+
+TEST_F(Letters, TheRollHasADeadKeeperForAsLongAsItsSiblingsCanLoadItsBlocks) {
+  claim(bobs_worker_, 2);
+  const Client sibling = join(bobs_agent_, 1);
+  ASSERT_EQ(fence_slot(bobs_agent_, bobs_worker_), kOk);
+  EXPECT_EQ(sibling.load(block(2), 1, word(2)).status(), kOk);
+  EXPECT_EQ(ann_.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b11});
+  ASSERT_EQ(release(bobs_agent_, 2), kOk);
+  EXPECT_EQ(ann_.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b01});
 }
 
 TEST_F(Letters, AHostThatJoinsTheRollIsANewcomerUntilItSaysOtherwise) {

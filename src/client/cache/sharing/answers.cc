@@ -17,6 +17,10 @@ void Answers::take(size_t device, const Delivery& delivery, ByteView bytes) {
 
 bool Answers::take_letter(size_t device, const Expected& ask, const Delivery& delivery, ByteView bytes) {
   if (delivery.enclosed > bytes.size()) return false;
+  if (delivery.part == Delivery::Part::kCutShort && bytes.empty()) {  // so nothing tells which keys it had
+    for (Sought* key : ask.keys) key->was_cut |= !key->finding;
+    return false;
+  }
   ByteView enclosed = bytes.last(delivery.enclosed);
   for (const AnswerPart& part : read_all<AnswerPart>(bytes.first(bytes.size() - enclosed.size()))) {
     if (part.key >= ask.keys.size() || part.finding > Finding::kEnclosed || part.size > largest_value_)

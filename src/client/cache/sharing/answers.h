@@ -51,7 +51,7 @@ class Answers {
   };
   using Stretches = std::vector<std::pair<uint64_t, PermitRun>>;  // each after its offset
 
-  // False if the letter makes no sense.
+  // False if the letter is lost, or makes no sense.
   bool take_letter(size_t device, const Expected& ask, const Delivery& delivery, ByteView bytes);
   void take_finding(size_t device, Sought& key, const AnswerPart& part);
   bool take_enclosure(size_t device, Sought& key, const AnswerPart& part, Delivery::Part kind,

@@ -64,6 +64,12 @@ void Asks::on_break(size_t device) {
 
 void Asks::finish(Switchboard& board) {
   while (!answers_.are_complete() && lines_.wait_for_letters()) continue;
+  if (!answers_.are_complete()) {
+    // An answer may be stuck in a device that has yet to be asked anything, which is not its holder's fault.
+    for (const size_t device : members(lines_.prompt()))
+      lines_.send(device, Op::kCas, {}, this, [](const ReplyView&) {});
+    lines_.wait();
+  }
   const bool devices_are_prompt = (prompt_ & ~lines_.prompt()).none();
   const auto move = [this](std::span<Answers::Load> loads) {
     ValueMover<std::byte>::move(lines_.worker(), loads, lines_.waits().timeout, lines_.interrupted());

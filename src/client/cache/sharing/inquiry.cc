@@ -46,7 +46,7 @@ class Inquiry {
       asks_again |= std::ranges::any_of(
           leads, [](const Lead& lead) { return lead.has_left && lead.holders.size() > lead.known; });
       asks_again |=
-          std::ranges::any_of(leads, [](const Lead& lead) { return lead.heir.has_value(); }) && await_heirs();
+          std::ranges::any_of(leads, [](const Lead& lead) { return lead.heir.has_value(); }) && pause();
       asks_again = asks_again || (!std::exchange(has_reloaded, true) && reload_hints(leads));
     }
     return std::move(found_at_);
@@ -57,10 +57,9 @@ class Inquiry {
   struct Lead {
     size_t key = 0;
     Holders holders;
-    size_t asked = 0;       // of those
-    size_t known = 0;       // before all members were last asked
-    bool has_left = false;  // a host that its hint names, so an heir may just have taken it
-    bool was_cut = false;
+    size_t asked = 0;          // of those
+    size_t known = 0;          // before all members were last asked
+    bool has_left = false;     // a host that its hint names, so an heir may just have taken it
     std::optional<Head> heir;  // that has answered, and is yet to adopt it
   };
   using Groups = std::map<Head, std::vector<Sought*>>;
@@ -78,6 +77,10 @@ class Inquiry {
   void follow(std::vector<Lead>& leads) {
     for (Groups groups; !(groups = next_to_ask(leads)).empty();) {
       ask(groups);
+      const auto has_come = [this](const Lead& lead) { return keys_[lead.key].finding >= Finding::kThere; };
+      const auto was_cut = [this](const Lead& lead) { return keys_[lead.key].was_cut; };
+      if (std::ranges::any_of(leads, has_come)) stuck_since_.reset();
+      const bool asks_for_cut = std::ranges::any_of(leads, was_cut) && pause();
       Groups wrong_hints;
       for (Lead& lead : leads) {
         const Sought& key = keys_[lead.key];
@@ -94,7 +97,7 @@ class Inquiry {
               lead.holders.size() < kMostLeads)
             lead.holders.push_back(*key.heir);
           lead.heir = key.heir;
-        } else if (key.was_cut && !std::exchange(lead.was_cut, true)) {
+        } else if (key.was_cut && asks_for_cut) {
           --lead.asked;
         } else if (finding == Finding::kAbsent && hints_.names(lead.key, holder)) {
           wrong_hints[holder].push_back(&keys_[lead.key]);
@@ -130,11 +133,11 @@ class Inquiry {
     return is_news;
   }
 
-  // Returns after a pause, or false once it has waited for the call's timeout.
-  bool await_heirs() {
+  // Before it asks again. False once no value has come for the call's timeout.
+  bool pause() {
     const Instant now = lines_.loop().now();
-    const Duration waited = now - awaits_since_.value_or(now);
-    awaits_since_ = now - waited;
+    const Duration waited = now - stuck_since_.value_or(now);
+    stuck_since_ = now - waited;
     if (waited > lines_.waits().timeout || lines_.is_interrupted()) return false;
     std::this_thread::sleep_for(std::clamp<Duration>(waited / 4, kShortestPause, kLongestPause));
     return true;
@@ -205,7 +208,7 @@ class Inquiry {
   const Errand errand_;
   const std::span<Sought> keys_;
   std::vector<std::optional<Head>> found_at_;
-  std::optional<Instant> awaits_since_;
+  std::optional<Instant> stuck_since_;
   Roll roll_;  // empty unless some keeper seemed to be missing from a device
 };
 
