@@ -74,8 +74,8 @@ test-stalled: each-flavor previous ## Repeat the tests in FILES, TIMES times, wi
 each-flavor:
 	for flavor in $(FLAVORS); do $(MAKE) --no-print-directory everything FLAVOR=$$flavor || exit; done
 
-previous: ## Build 0.5.1 for the upgrade tests and 0.4.0 for what it stored, if git has them
-	scripts/build-previous && scripts/build-previous c1818ccc || [ $$? = 3 ]
+previous: ## Build 0.6.0 for the upgrade tests, and 0.5.1 and 0.4.0 for what they stored, if git has them
+	scripts/build-previous && scripts/build-previous b028f475 && scripts/build-previous c1818ccc || [ $$? = 3 ]
 
 test-long: everything ## The long forms of the model, the simulation and the fault tests
 	scripts/setup model

@@ -15,7 +15,7 @@ import pytest
 
 from harness import BLOCK, is_running, native_env, wait_until, watch
 from keepers import keeper_paused, restart_keeper, stop_keeper
-from releases import PREVIOUS, build
+from releases import V0_5_1, build
 from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing, trap_frame, trap_manifest
 from values import KIB, spawn_user, value_of
 from wiretap import OPS, Trap, Wiretap
@@ -606,7 +606,7 @@ def test_a_host_that_stays_after_all_keeps_what_it_has_not_given(configure, memb
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_the_last_releases_values_are_passed_on_but_not_to_its_keepers(configure, member, open_cache):
-    cluster, old = start_members(configure), build(PREVIOUS) / "bin" / "tenure"
+    cluster, old = start_members(configure), build(V0_5_1) / "bin" / "tenure"
     with contextlib.ExitStack() as stack:
         keepers = {}
         for head in (0, 2):

@@ -12,7 +12,7 @@ import tenure
 from fixtures import PATIENT
 from harness import TENURE, run, wait_until, watch
 from monitoring import has_problems, problems
-from releases import PREVIOUS, build, programs_of
+from releases import V0_5_1, build, programs_of
 from tenure.cache import Cache
 from values import program
 
@@ -102,7 +102,7 @@ except tenure.Unavailable as error:
 
 def opens(rack, head):
     if str(TENURE) not in map(str, rack.daemons["d0"].argv):
-        with program(OPENS, rack.top / f"h{head}", str(head), release=PREVIOUS) as user:
+        with program(OPENS, rack.top / f"h{head}", str(head), release=V0_5_1) as user:
             return ast.literal_eval(user.stdout.readline())
     try:
         with Cache(rack.top / f"h{head}", head, shared=True, timeout=10 * PATIENT) as cache:
@@ -308,9 +308,9 @@ def test_a_files_time_does_not_weaken_its_false(pair):
 
 @pytest.fixture
 def old_pair(start_rack):
-    """Its daemons are of the previous release, and an edit there has made both hosts members."""
-    with programs_of(build(PREVIOUS)), pytest.MonkeyPatch.context() as old:
-        old.setattr("racks.TENURE", build(PREVIOUS) / "bin" / "tenure")
+    """Its daemons are of 0.5.1, and an edit there has made both hosts members."""
+    with programs_of(build(V0_5_1)), pytest.MonkeyPatch.context() as old:
+        old.setattr("racks.TENURE", build(V0_5_1) / "bin" / "tenure")
         rack = start_rack(hosts=2, managers=1)
         admit(rack, "01")
         start_keepers(rack)

@@ -1,4 +1,4 @@
-"""The shared values of the previous release through a rolling upgrade, with that release's own programs."""
+"""The shared values of 0.5.1 through a rolling upgrade, with that release's own programs."""
 
 import os
 import signal
@@ -8,7 +8,7 @@ import pytest
 import tenure
 from faults import dead
 from harness import TENURE, is_running, wait_until
-from releases import PREVIOUS, build, programs_of
+from releases import V0_5_1, build, programs_of
 from sharing import WAITS_FOR_HOLDERS, spawn_member, start_members
 
 pytestmark = [pytest.mark.release_only, pytest.mark.timeout(1800)]  # the first may have to build that release
@@ -21,7 +21,7 @@ class OldPool:
 
     def __init__(self, configure, open_cache, devices=2):
         self.open_cache = open_cache
-        with programs_of(build(PREVIOUS)):
+        with programs_of(build(V0_5_1)):
             self.cluster = start_members(configure, devices=devices)
             self.users = [spawn_member(self.cluster, head, 2, namespace="n624") for head in range(3)]
             self.neighbour = spawn_member(self.cluster, 0, namespace="n961")

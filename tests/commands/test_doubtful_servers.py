@@ -8,7 +8,7 @@ import pytest
 from faults import dead
 from harness import TENURE, kept_claim, run, wait_until
 from monitoring import address, get, wait_ready
-from releases import PREVIOUS, build
+from releases import V0_5_1, build
 
 
 def await_state(rack, state):
@@ -62,7 +62,7 @@ def test_a_log_that_was_copied_for_a_move_is_not_called_whole(start_rack, config
     rack.tenure("fence", "h0")
     old = start_spare(rack, configure())
     await_state(rack, "unnamed")
-    previous = build(PREVIOUS) / "bin/tenure"
+    previous = build(V0_5_1) / "bin/tenure"
     run(previous, "device", "move", "0", "--from", old, "--timeout", "60s", "--dir", rack.admin)
     await_state(rack, "serving")
     done = rack.tenure("events", "--since", "1h", check=False)

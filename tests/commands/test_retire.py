@@ -10,7 +10,7 @@ import tenure
 from faults import Load, claim_until_refused, dead, when_granted
 from harness import run, wait_until
 from monitoring import address, get, wait_ready
-from releases import PREVIOUS, V0_4, build, programs_of, upgrade
+from releases import V0_4, V0_5_1, build, programs_of, upgrade
 from wiretap import Trap
 
 EACH = 512  # blocks of a device
@@ -127,7 +127,7 @@ def test_a_drain_asks_again_if_its_request_goes_and_its_end_spares_other_request
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_an_undrain_ends_the_request_of_a_drain_from_before_0_5_1(configure):
     """Such a request does not say that it is a drain's, and may outlast two upgrades."""
-    with programs_of(build(PREVIOUS)):
+    with programs_of(build(V0_5_1)):
         cluster = configure(size="2GiB", devices=2).start()
         cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
     claims = one_on_each(cluster.connect(0), 2)

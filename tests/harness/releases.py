@@ -1,6 +1,6 @@
 """Builds of earlier releases, for tests that mix them with this one.
 
-Only PREVIOUS runs beside this release. The others are there for what they stored.
+Only PREVIOUS need run beside this release. The others are there for what they stored.
 """
 
 import contextlib
@@ -11,7 +11,7 @@ import pytest
 import harness
 from harness import BUILD, ROOT, TENURE, run
 
-V0_4, V0_5, PREVIOUS = "c1818ccc", "ab55d306", "b028f475"
+V0_4, V0_5, V0_5_1, PREVIOUS = "c1818ccc", "ab55d306", "b028f475", "3dd3b813"
 
 
 def build(release):
@@ -51,6 +51,7 @@ def upgrade_at_once(cluster):
 
 
 def upgrade_by_way_of_previous(cluster):
-    with programs_of(build(PREVIOUS)):
-        yield from upgrade(cluster, harness.TENURE)
+    for release in (V0_5_1, PREVIOUS):
+        with programs_of(build(release)):
+            yield from upgrade(cluster, harness.TENURE)
     yield from upgrade(cluster)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from fixtures import PATIENT
 from harness import TENURE, wait_until
-from releases import PREVIOUS, build
+from releases import V0_5_1, build
 from values import spawn_user
 from wiretap import OPS, Trap
 
@@ -51,8 +51,8 @@ def start_with_a_stale_file(configure, device, devices=2, program=TENURE):
 
 
 def start_with_an_old_device(configure, device, devices=2):
-    """That one refuses the first host's keeper: it is of the previous release, which goes by its own file."""
-    return start_with_a_stale_file(configure, device, devices, build(PREVIOUS) / "bin" / "tenure")[0]
+    """That one refuses the first host's keeper: it is of 0.5.1, which goes by its own file."""
+    return start_with_a_stale_file(configure, device, devices, build(V0_5_1) / "bin" / "tenure")[0]
 
 
 def spawn_member(cluster, head, timeout=PATIENT, **options):

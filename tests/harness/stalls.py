@@ -12,7 +12,8 @@ import sys
 import time
 from pathlib import Path
 
-HOLDS = (0.005, 0.02, 0.06, 0.15)
+# In seconds, with their weights. The longest outlast the product's timers.
+HOLDS = {0.005: 8, 0.02: 8, 0.06: 8, 0.15: 8, 0.4: 2, 0.8: 1}
 PAUSE = 0.03  # at most, between holds
 SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
 ANY_THREAD = 0x40000000
@@ -63,7 +64,8 @@ def main(seed):
         pids = {int(name) for name in os.listdir("/proc") if name.isdigit()} - {os.getpid()}
         threads = threads_of(chance.choice(sorted(pid for pid in pids if network_of(pid) == network)))
         share = chance.choice((0.5, 1))
-        hold([thread for thread in threads if chance.random() < share], chance.choice(HOLDS))
+        (seconds,) = chance.choices(list(HOLDS), HOLDS.values())
+        hold([thread for thread in threads if chance.random() < share], seconds)
 
 
 if __name__ == "__main__":

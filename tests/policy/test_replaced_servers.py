@@ -14,7 +14,7 @@ import racks
 import tenure
 from faults import dead, paused, when_granted
 from harness import TENURE, is_kept, kept_claim, wait_until, watch
-from releases import PREVIOUS, build, programs_of
+from releases import V0_5_1, build, programs_of
 from spares import Spare, is_fenced
 
 
@@ -246,7 +246,7 @@ def interrupt_a_move(spare):
 @pytest.mark.release_only
 @pytest.mark.parametrize("how_far", ["not ordered", "old one stopped", "old one serves", "forced"])
 def test_a_move_that_is_unfinished_at_the_upgrade_leaves_one_server_at_most(spare_for, how_far):
-    previous = build(PREVIOUS)
+    previous = build(V0_5_1)
     with programs_of(previous), pytest.MonkeyPatch.context() as old:
         old.setattr(racks, "TENURE", previous / "bin/tenure")
         spare = spare_for().start()

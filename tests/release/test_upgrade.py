@@ -9,7 +9,7 @@ import tenure
 from clocks import WallClock
 from faults import dead, paused
 from harness import BLOCK, TENURE, is_kept, kept_claim, run, wait_until, watch
-from releases import PREVIOUS, V0_4, V0_5, build, programs_of
+from releases import PREVIOUS, V0_4, V0_5, V0_5_1, build, programs_of
 from supervised import end_supervisor
 
 pytestmark = pytest.mark.release_only
@@ -176,6 +176,7 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
     "release",
     [
         PREVIOUS,
+        V0_5_1,
         V0_4,
         *(pytest.param(old, marks=pytest.mark.long) for old in (V0_5, "ce9eb04", "6871616", "a4be0d3")),
     ],
@@ -245,7 +246,7 @@ def test_an_upgrade_spares_a_replaced_host_and_so_does_an_attempt_to_go_back(con
         cluster.tenure("silence", "--suspend", "1h")
         cluster.tenure("host", "replace", 0)
     cluster.reboot(0)
-    with programs_of(build(PREVIOUS)):
+    with programs_of(build(V0_5_1)):
         claim = kept_claim(cluster.spawn_worker(0, timeout=60))
     for daemon in (cluster.managers[0], device, *cluster.agents):
         daemon.stop()
@@ -278,7 +279,7 @@ def test_bans_and_claims_outlive_an_upgrade_even_in_the_wrong_order(configure, m
         if managers > (1 if release == V0_4 else 2):  # which a ban can do without
             cluster.managers[-1].kill()  # so that its disk lacks a ban
         cluster.tenure("ban", 2, "--timeout", "60s")
-    with programs_of(build(PREVIOUS)):
+    with programs_of(build(V0_5_1 if release == V0_4 else PREVIOUS)):
         written = write_claims(cluster.spawn_worker(0))
     for step in order.split():
         together = [daemon for kind in step.split("+") for daemon in getattr(cluster, kind)]

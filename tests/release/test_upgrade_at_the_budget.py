@@ -3,7 +3,7 @@
 import pytest
 
 from harness import BLOCK, wait_until
-from releases import PREVIOUS, V0_4, build, programs_of, upgrade_at_once, upgrade_by_way_of_previous
+from releases import V0_4, V0_5_1, build, programs_of, upgrade_at_once, upgrade_by_way_of_previous
 
 pytestmark = pytest.mark.release_only
 
@@ -40,7 +40,7 @@ def test_a_pool_at_its_budget_keeps_every_claim_and_byte_and_goes_on_storing(con
         cluster = configure(hosts=3, size="64GiB", managers=2, transport=transport)
         cluster.set_config("device", 0, memory_budget=BACKED * BLOCK)
         cluster.start()
-    with programs_of(build(PREVIOUS)):
+    with programs_of(build(V0_5_1)):
         holder, old = (cluster.spawn_worker(0), cluster.spawn_worker(1))
     holder.execute(CACHE + "unwritten = worker.claim(5000)")
     old.execute(CACHE)
