@@ -12,7 +12,7 @@ from harness import wait_until, watch
 from keepers import keeper_paused
 from sharing import WAITS_FOR_HOLDERS, HeldGet, spawn_member, start_members, start_sharing
 from values import MIB, value_of
-from wiretap import LETTERS, OPS, Trap, Wiretap
+from wiretap import LETTERS, OPS, Link, Trap, Wiretap
 
 SIZE = 40 * MIB  # far more than a connection's buffers hold
 
@@ -73,6 +73,21 @@ def test_a_get_asks_again_as_often_as_its_letter_is_cut_short(configure, open_ca
             tap.traps.extend(traps[at + 1 : at + 2])
             trap.let_go()
         assert (getting.result(), buffer) == (len(value), value)
+
+
+def test_a_get_returns_no_bytes_that_failed_their_digest(configure, open_cache, monkeypatch):
+    cluster, send, flips = configure(hosts=1, transport="tcp"), Link._send, [b"Value of the key"]
+
+    def flip_once(link, direction, peer, data):
+        if direction == "replies" and flips and b"value of the key" in data:
+            data = data.replace(b"value of the key", flips.pop())
+        send(link, direction, peer, data)
+
+    monkeypatch.setattr(Link, "_send", flip_once)
+    with contextlib.closing(Wiretap(cluster)):
+        cache = open_cache(cluster.start())
+        assert cache.set("key", b"value of the key")
+        assert (cache.get("key"), flips) == (b"value of the key", [])
 
 
 def test_a_paused_device_hides_none_of_a_holders_values_on_another(configure, open_cache):
