@@ -94,6 +94,15 @@ class FenceOrder {
   std::vector<Target> targets_;
 };
 
+void refuse_if_left(Policy policy, Head head, uint32_t holder) {
+  if (std::max(policy.members[head].holder(), holder_of(policy.heads[head].key_floor.value())) <= holder)
+    return;
+  throw std::runtime_error(
+      fmt::format("the host that cluster.toml has on head {} has left the pool. Bring this folder up to "
+                  "date, or finish its removal",
+                  raw(head)));
+}
+
 }  // namespace
 
 Operator::Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key)
@@ -142,15 +151,7 @@ Task<ChangeOutcome> Operator::set_member(Head head, uint32_t holder, bool is_mem
   what.afterwards = [=](Policy& policy, const Copies& /*copies*/) {
     policy.members[head] = std::max(policy.members[head], MemberSetting::of(holder, *copy));
   };
-  what.veto = [=](Policy policy) {
-    if (std::max(policy.members[head].holder(), holder_of(policy.heads[head].key_floor.value())) <= holder)
-      return;
-    throw std::runtime_error(
-        fmt::format("the host that cluster.toml has on head {} has left the pool. Bring this folder up to "
-                    "date, or finish "
-                    "its removal",
-                    raw(head)));
-  };
+  what.veto = [=](const Policy& policy) { refuse_if_left(policy, head, holder); };
   return change(std::move(what), timeout);
 }
 
@@ -348,6 +349,12 @@ Change Operator::assign_duty(DeviceIndex device, Duty duty, uint8_t author) {
 }
 
 Task<ChangeOutcome> Operator::change(Change what, Duration timeout) {
+  if (named_host_) {
+    what.veto = [host = *named_host_, own = std::move(what.veto)](const Policy& policy) {
+      refuse_if_left(policy, host.first, host.second);
+      if (own) own(policy);
+    };
+  }
   ChangeOutcome outcome;
   for (const unsigned device : cluster::in_pool(replicas_.sites()))
     outcome.unreached.push_back({DeviceIndex{} + device});

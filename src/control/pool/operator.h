@@ -60,6 +60,10 @@ class Operator {
   // For a caller whose timeouts must hold even while a distant device answers.
   void forgo_overtime() { overtime_ = 0s; }
 
+  // Its changes then throw std::runtime_error if that host has left the pool, since another may have its
+  // head.
+  void insist_on(const cluster::HostConfig& host) { named_host_ = {host.head, host.holder}; }
+
   // Reads try once, so a device that refuses connections costs no wait.
   // Only a server that may answer for the pool (witness.h) is believed. One that has just started gets time.
   Task<PoolStatus> status(Duration timeout = kTimeout);
@@ -130,7 +134,8 @@ class Operator {
   Replicas replicas_;
   Duration overtime_ = kLongestOvertime;
   std::map<DeviceIndex, Instant> waiting_since_;  // when each server that has not caught up was first seen so
-  Setting overruled_;                             // a removal's drain up to this one may be changed
+  std::optional<std::pair<Head, uint32_t>> named_host_;  // with its holder
+  Setting overruled_;                                    // a removal's drain up to this one may be changed
 };
 
 }  // namespace tenure::control

@@ -11,6 +11,7 @@ namespace {
 int change_host(const Common& common, const ChangeOptions& options, auto change, std::string_view result) {
   Console console(common);
   const cluster::HostConfig& host = console.config.host(options.host);
+  console.pool.insist_on(host);
   const control::ChangeOutcome outcome =
       console.loop.run(std::invoke(change, console.pool, host.head, options.timeout));
   return conclude(common, outcome, fmt::format("{} {}.", describe(host), result),

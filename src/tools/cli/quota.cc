@@ -77,6 +77,7 @@ int quota(const Common& common, const QuotaOptions& options) {
   Console console(common);
   if (options.force) console.pool.overrule_removals();
   const cluster::HostConfig& host = console.config.host(options.host);
+  console.pool.insist_on(host);
   std::optional<BlockCount> blocks;
   control::ChangeOutcome outcome{.recorded = true, .saved = true};
   if (options.size) {
