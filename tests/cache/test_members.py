@@ -1,6 +1,7 @@
 """Membership of the pool-wide cache is a host's and not its head's. Commands change it, and files seed it."""
 
 import ast
+import contextlib
 import json
 import os
 import re
@@ -10,7 +11,7 @@ import pytest
 
 import tenure
 from fixtures import PATIENT
-from harness import TENURE, run, wait_until, watch
+from harness import TENURE, is_kept, kept_claim, run, wait_until, watch
 from monitoring import has_problems, problems
 from releases import V0_5_1, build, programs_of
 from tenure.cache import Cache
@@ -64,14 +65,27 @@ def test_a_replaced_member_stays_one(rack):
         assert replaced.get("page") == b"for members"
 
 
-def test_a_replacement_after_an_unfinished_removal_asks_for_the_devices_files(rack):
+@pytest.mark.parametrize("is_member", [True, False])
+def test_a_replacement_after_an_unfinished_removal_keeps_the_membership_as_it_was(rack, is_member):
+    if not is_member:
+        command(rack, "unshare")
     folder = {
         path: path.read_bytes() for path in (rack.admin / "cluster.toml", rack.admin / "keys/head-1.key")
     }
     rack.tenure("host", "remove", "h1")
     for path, contents in folder.items():  # as if it had failed after the revocation
         path.write_bytes(contents)
-    assert "the devices' machines" in rack.tenure("host", "replace", "h1").stdout
+    rack.tenure("host", "replace", "h1", "--name", "h9")
+    rack.power_off("h1")
+    rack.start("h9", 1)
+    if not is_member:
+        rack.renew("d0")  # whose new file says `true`
+    rack.wait_live(0, 1)
+    with (
+        contextlib.nullcontext() if is_member else pytest.raises(tenure.Unavailable, match="no member"),
+        shared_cache(rack, "h9", 1) as replaced,
+    ):
+        assert wait_until(lambda: replaced.get("page")) == b"for members"
 
 
 def edit(rack, member, *machines):
@@ -189,6 +203,36 @@ def test_a_new_host_is_no_member_once_the_operator_has_left_one_out(pair):
     command(pair, "unshare")
     assert "it is a member" not in pair.tenure("host", "add", "h2").stdout
     assert (pair.admin / "cluster.toml").read_text().count("share_cache") == 2
+
+
+def test_a_new_host_is_a_member_if_commands_have_made_all_others_so(start_rack):
+    rack = start_rack(hosts=1)
+    command(rack, "share", "h0")
+    assert "it is a member" in rack.tenure("host", "add", "h1").stdout
+
+
+def test_a_folder_that_has_a_heads_former_host_takes_nothing_from_the_next(start_rack):
+    rack = start_rack(hosts=2)
+    rack.back_up()
+    rack.tenure("host", "remove", "h1")
+    rack.power_off("h1")
+    rack.tenure("host", "add", "h9")
+    rack.start("h9", 1)
+    rack.wait_live(1)
+    claim = kept_claim(tenure.connect(rack.top / "h9", head=1, timeout=60))
+    rack.restore()
+    for words in (
+        "fence h1",
+        "ban h1",
+        "quota h1 0",
+        "host drain h1",
+        "host replace h1",
+        "host remove h1 --force",
+    ):
+        done = rack.tenure(*words.split(), check=False)
+        assert (done.returncode, "folder" in done.stderr) == (1, True), words
+    assert ("config-differs", "Host 1") in problems(rack)
+    assert is_kept(claim)
 
 
 @pytest.mark.parametrize("end", ["command", "running", "stopped"])
