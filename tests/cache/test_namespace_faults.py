@@ -29,19 +29,17 @@ def keys_of(name, blocks):
     return [f"{name}-{number}" for number in range(blocks * IN_BLOCK)]
 
 
-@known(reason="only the keeper rewrites a value's greatest age")
-def test_a_lowered_greatest_age_holds_while_a_keeper_is_paused(configure, open_cache):
+def test_a_lowered_greatest_age_holds_once_the_command_has_succeeded(configure, open_cache):
     cluster = start_members(configure, hosts=2)
     set_rules(cluster, "--max-age", "1h")
     cache = member(cluster, open_cache, 0)
     assert cache.set("key", b"value")
     with keeper_paused(cache):
-        set_rules(cluster, "--max-age", "100ms")
-        time.sleep(0.2)
-        found = cache.get("key")
-    wait_until(lambda: cache.get("key") is None)
-    if found is not None:
-        pytest.fail("its own host got the value")
+        time.sleep(4)  # so that its report has lapsed
+        done = cluster.tenure("namespace", "set", "ruled", "--max-age", "100ms", check=False)
+        assert done.returncode == 1 and "host-0" in done.stderr, done.stderr
+    set_rules(cluster, "--max-age", "100ms")
+    assert cache.get("key") is None
 
 
 @known(reason="a stake lapses after 10 s")
