@@ -280,8 +280,10 @@ TEST_F(Letters, AreForMembersAlone) {
   for (const Client& other : {Client(outsider_), manager}) {
     EXPECT_EQ(other.load(layout.cache_hints.start, sizeof(HintBucket)).status(), kDenied);
     EXPECT_EQ(other.swap(layout.clear_epochs.start, 0, 1), kDenied);
-    EXPECT_EQ(other.load(layout.keepers.start, sizeof(KeeperRoll)).status(), kDenied);
   }
+  EXPECT_EQ(outsider_.load(layout.keepers.start, sizeof(KeeperRoll)).status(), kDenied);
+  EXPECT_EQ(manager.read<KeeperRoll>(layout.keepers.start), KeeperRoll{0b11});
+  EXPECT_EQ(manager.swap(layout.keepers.at(1), 0, 1), kDenied);
 }
 
 TEST_F(Letters, TheRollHasTheMembersWhoseKeepersLiveThoughTheyDoNotListen) {
