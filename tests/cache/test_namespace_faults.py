@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import BLOCK, wait_until
+from harness import BLOCK
 from keepers import keeper_paused
 from sharing import WAITS_FOR_HOLDERS, start_members
 from values import KIB

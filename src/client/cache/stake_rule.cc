@@ -12,7 +12,6 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kCold = 0.9;  // this and the next are parts of the greatest age
 constexpr double kNearlyCold = 0.8;
 constexpr uint64_t kStepsInLimit = 64;  // for each member
-constexpr uint64_t kMostLent = 4;  // one part in so many at a time, since the rest may not be the coldest
 constexpr uint64_t kMostIdleMs = uint64_t{1} << 40;
 
 uint64_t part_of(uint64_t bytes, uint64_t own, uint64_t all) {
@@ -46,11 +45,13 @@ StakeAdvice advise(const NamespaceRules& rules, const Stakeholder& own, std::spa
   const uint64_t limit = rules.limit_bytes().value_or(UINT64_MAX);
   const uint64_t floor = rules.floor_bytes().value_or(0);
   const uint64_t excess = beyond(live, limit);
-  StakeAdvice advice{.room = beyond(limit, all),
-                     .step = std::max(limit / kStepsInLimit / (others.size() + 1), kBlockBytes),
-                     .is_passed = excess > 0,
-                     .horizon = std::chrono::duration_cast<Duration>(kNearlyCold * Seconds(others_oldest)),
-                     .kept = floor};
+  StakeAdvice advice{
+      .room = beyond(limit, all),
+      .step = std::max(limit / kStepsInLimit / (others.size() + 1), kBlockBytes),
+      .is_passed = excess > 0,
+      .horizon = std::chrono::duration_cast<Duration>(kNearlyCold * Seconds(others_oldest)),
+      // Above the floor the members' parts add up to it. Below it, any of them may grow into the rest.
+      .kept = live > floor ? part_of(floor, own.bytes, live) : floor - (live - own.bytes)};
   if (own.idle < kCold * oldest) {
     if (excess > 0) advice.colder = coldest->head;
     return advice;
@@ -59,9 +60,6 @@ StakeAdvice advise(const NamespaceRules& rules, const Stakeholder& own, std::spa
   // Others may be shedding at the same moment.
   advice.sheds =
       std::min(own.bytes, std::max(std::min(excess, advice.step / 2), part_of(excess, own.bytes, cold)));
-  if (const uint64_t surplus = beyond(live, floor); surplus > 0 && floor > 0)
-    advice.kept =
-        std::min(floor, own.bytes - std::min(part_of(surplus, own.bytes, cold), own.bytes / kMostLent));
   return advice;
 }
 

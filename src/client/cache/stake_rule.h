@@ -1,5 +1,5 @@
 // The rule by which the members keep to a namespace's limit and floor. Each applies it to the same stakes.
-// What exceeds the limit, or lies above the floor, is with the coldest members.
+// The coldest members shed what exceeds the limit, and all divide the floor by what they hold.
 #pragma once
 
 #include <optional>

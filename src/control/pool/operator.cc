@@ -155,7 +155,8 @@ Task<ChangeOutcome> Operator::set_member(Head head, uint32_t holder, bool is_mem
   return change(std::move(what), timeout);
 }
 
-Task<ChangeOutcome> Operator::set_rules(uint64_t id, const RuledNamespace& wanted, Duration timeout) {
+Task<ChangeOutcome> Operator::set_rules(uint64_t id, const RuledNamespace& wanted, Replicas::Veto veto,
+                                        Duration timeout) {
   std::vector fields{&NamespaceRules::limit, &NamespaceRules::floor, &NamespaceRules::max_age};
   std::erase_if(fields, [&](auto field) { return (wanted.rules.*field).counter() == 0; });
   // All get one counter. The change follows the first, in a copy, so that a failure takes no place.
@@ -170,6 +171,7 @@ Task<ChangeOutcome> Operator::set_rules(uint64_t id, const RuledNamespace& wante
     return made->rules.*fields[0];
   };
   what.afterwards = [=](Policy& policy, const Copies& /*copies*/) { policy.merge(id, *made); };
+  what.veto = std::move(veto);
   return change(std::move(what), timeout);
 }
 

@@ -81,7 +81,8 @@ class Operator {
   // Of the pool-wide cache. Throws std::runtime_error if the pool knows of a later holder of the head.
   Task<ChangeOutcome> set_member(Head head, uint32_t holder, bool is_member, Duration timeout = kTimeout);
   // Of a shared namespace. It changes those rules whose counter in `wanted` is not 0.
-  Task<ChangeOutcome> set_rules(uint64_t id, const RuledNamespace& wanted, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_rules(uint64_t id, const RuledNamespace& wanted, Replicas::Veto veto,
+                                Duration timeout);
   Task<ChangeOutcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
   // For every head that has none of its own.
   Task<ChangeOutcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);

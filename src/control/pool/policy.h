@@ -139,7 +139,8 @@ struct ManagersBoard {
   DeviceTime born_at;  // when `born` was set
   uint64_t born;       // an order to fence with a counter up to this is older than the memory's hosts
   uint64_t watched;    // a manager::Silence::Vigil
-  std::array<uint64_t, 30> unused_last;
+  std::array<uint64_t, 29> unused_last;
+  DeviceTime ruling_until;  // one `namespace set` has its turn
   RulesFront rules;
 
   static ManagersBoard of(const ControlHeader& header) {

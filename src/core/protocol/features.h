@@ -18,6 +18,7 @@ enum class Feature : uint8_t {
   kSmallAccesses = 21,     // a worker's loads of data are answered unpacked on any link
   kClearings = 22,         // the device obeys 15 more clearings
   kNamespaceRules = 23,    // the annex has the shared namespaces' rules, and the keepers' stakes
+  kShownRoll = 24,  // commands may load the roll of keepers, and only members may store ages and stakes
 };
 
 struct Features {
@@ -47,6 +48,7 @@ inline constexpr Features kOwnFeatures = kRequiredFeatures.with(Feature::kWide)
                                              .with(Feature::kReplyNews)
                                              .with(Feature::kSmallAccesses)
                                              .with(Feature::kClearings)
-                                             .with(Feature::kNamespaceRules);
+                                             .with(Feature::kNamespaceRules)
+                                             .with(Feature::kShownRoll);
 
 }  // namespace tenure

@@ -1,6 +1,7 @@
 #include "device/memory/control_area.h"
 
 #include "core/protocol/grace.h"
+#include "device/memory/members.h"
 
 namespace tenure::device {
 namespace {
@@ -30,6 +31,13 @@ void copy_words(const Memory& memory, Address address, std::span<std::byte> out)
     const uint64_t word = get(*from++);
     std::memcpy(&out[offset], &word, kWordBytes);
   }
+}
+
+// Other keepers evict by these. A former member may still say which rules it follows.
+bool is_for_members(const Layout& layout, const Range& range) {
+  if (!layout.stakes.contains(range.address)) return layout.ages.contains(range.address);
+  return range.address + range.length >
+         layout.stakes.at(layout.stakes.index_of(range.address)) + sizeof(StakesFront::version);
 }
 
 // A worker may still stand in for an agent that stopped long ago, and must not cut what a later one asked
@@ -109,7 +117,9 @@ void ControlArea::copy_out(Address address, std::span<std::byte> out) const {
 
 Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) {
   if (memory_.layout().offer_bodies.contains(range.address)) return store_body(call, range, bytes);
-  Status status = call.verdict(may_store(call.caller, memory_.layout(), range.address, range.length));
+  Status status =
+      call.verdict(may_store(call.caller, memory_.layout(), range.address, range.length) &&
+                   (!is_for_members(memory_.layout(), range) || Members(memory_).has(call.caller)));
   if (status == Status::kOk && !memory_.back(range.address, range.length)) status = Status::kNoMemory;
   if (log(call, Op::kStore, status, range) != Status::kOk) return status;
   bool is_news = copy_in(call, range.address, bytes);

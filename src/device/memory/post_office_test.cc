@@ -286,6 +286,18 @@ TEST_F(Letters, AreForMembersAlone) {
   EXPECT_EQ(manager.swap(layout.keepers.at(1), 0, 1), kDenied);
 }
 
+TEST_F(Letters, OnlyMembersStoreAgesAndStakes) {
+  const Stakes stakes{};
+  EXPECT_EQ(anns_worker_.store(layout.ages.at(0), text_of(bytes_of(AgeReport()))), kOk);
+  EXPECT_EQ(anns_worker_.store(layout.stakes.at(0), text_of(bytes_of(stakes))), kOk);
+  const Client outsider = connect(Credential{outsider_.identity()}.for_purpose(Purpose::kBulk).identity);
+  EXPECT_EQ(outsider.store(layout.ages.at(2), text_of(bytes_of(AgeReport()))), kDenied);
+  EXPECT_EQ(outsider.store(layout.stakes.at(2), text_of(bytes_of(stakes))), kDenied);
+  EXPECT_EQ(outsider.store(layout.stakes.at(2) + offsetof(Stakes, in), text_of(bytes_of(stakes.in[0]))),
+            kDenied);
+  EXPECT_EQ(outsider.store(layout.stakes.at(2), text_of(bytes_of(stakes.front.version))), kOk);
+}
+
 TEST_F(Letters, TheRollHasTheMembersWhoseKeepersLiveThoughTheyDoNotListen) {
   outsider_.listen();
   for (Correspondent* each : {&ann_, &bob_, &outsider_}) each->box.reset();
