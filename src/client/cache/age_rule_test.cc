@@ -61,6 +61,61 @@ TEST(AgeRule, NoMemberGivesUpAValueThatIsYoungerThanAWritersVictim) {
   }
 }
 
+// An idle member with 1,000 blocks, beside one writer.
+class Accounts : public testing::Test {
+ protected:
+  Accounts() { look(); }
+  AgeAccount::Dues look() {
+    return account.follow({.age = 1h, .held = 1000}, {{{Head{1}, writer, {7}}}, free});
+  }
+  BlockCount ask(uint32_t blocks) {
+    writer.pace = static_cast<float>(blocks);
+    writer.overflow += blocks;
+    return look().blocks;
+  }
+
+  AgeAccount account{Head{0}};
+  AgeReport writer{.age = 1s, .held = 280, .overflow = 1};
+  BlockCount free = 0;
+};
+
+TEST_F(Accounts, OweEachBlockOnceAndOnlyWhereTheWriterIs) {
+  EXPECT_TRUE(look().eras.empty());
+  EXPECT_EQ(ask(30), 30);
+  for (int again = 0; again < 8; ++again) EXPECT_EQ(look().blocks, 0);
+  EXPECT_EQ(look().eras, std::set<uint64_t>{7});
+  writer.overflow += 10;  // in a report that was missed
+  EXPECT_EQ(ask(5), 15);
+}
+
+TEST_F(Accounts, OweNothingThatLiesFreeOrIsNoLongerWanted) {
+  free = 40;  // of which the shares may keep 20
+  EXPECT_EQ(ask(30), 10);
+  EXPECT_EQ(ask(20), 0);
+  free = 0;
+  writer.overflow += 100;
+  EXPECT_EQ(ask(0), 0);
+  writer.overflow += 100;
+  account.forget();
+  EXPECT_EQ(ask(5), 5);
+}
+
+TEST_F(Accounts, GoOnClaimingBesideMuchFreeRoom) {
+  free = 500;
+  EXPECT_EQ(ask(300), 0);
+  EXPECT_FALSE(look().advice.horizon);
+  EXPECT_TRUE(look().eras.empty());
+}
+
+TEST_F(Accounts, OweAnOlderKeeperWhatItGrowsByAndNotItsPace) {
+  writer = {.age = 1s, .held = 280, .pace = 500};
+  EXPECT_EQ(look().blocks, 1);
+  writer.held += 9;
+  EXPECT_EQ(look().blocks, 10);
+  free = 21;
+  EXPECT_EQ(look().blocks, 0);
+}
+
 // The part of ten minutes in which a writer asks, if it gets that part of what it asks for.
 double time_asking(double gets) {
   Feeding feeding;
@@ -68,8 +123,7 @@ double time_asking(double gets) {
   int asking = 0;
   for (Instant now{}; now < Instant() + 10min; now += 250ms) {
     if (!feeding.may_ask(now)) continue;
-    feeding.note({.held = static_cast<uint32_t>(held), .pace = 40}, {.is_fed = true, .all_held = 1000}, 250ms,
-                 now);
+    feeding.note({.held = static_cast<uint32_t>(held), .pace = 10}, {.is_fed = true, .all_held = 1000}, now);
     held += 10 * gets;
     ++asking;
   }
