@@ -2,14 +2,12 @@
 
 import contextlib
 import itertools
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import BLOCK, wait_until
-from keepers import log_of, stop_keeper
 from sharing import start_sharing
 from values import KIB, value_of
 from wiretap import Wiretap
@@ -98,14 +96,12 @@ def test_values_that_are_being_moved_stay_deleted_and_clears_succeed(cluster, op
     read, deleted = kept[::4], []
 
     def has_shrunk():
-        hit = use(other, read) == len(read), all(cleared.touch_many(kept[::8]))
-        assert all(hit) or owes  # a slow keeper pays debts by whole blocks
+        assert use(other, read) == len(read)
+        assert all(cleared.touch_many(kept[::8]))
         flood(busy, 0.3)
         if len(read) > 32:
             deleted.append(read.pop(len(deleted) * 7 % len(read)))
-            deleter = [idle, other][len(deleted) % 2]
-            is_there = deleter.touch(deleted[-1])  # after which its block is the last to go
-            assert deleter.delete(deleted[-1]) is is_there and (is_there or owes)
+            assert [idle, other][len(deleted) % 2].delete(deleted[-1]) is True
         assert not any(other.exists_many(deleted))
         return idle.stats().claimed_bytes < (BLOCKS * 2 // 5 if owes else BLOCKS // 4) * BLOCK
 
@@ -116,16 +112,6 @@ def test_values_that_are_being_moved_stay_deleted_and_clears_succeed(cluster, op
     assert not any(cleared.exists_many(kept))
 
 
-def late_payments(cluster):
-    """The blocks that went whole, each time that moving values had freed none for 0.2 s."""
-    paid = re.findall(r"evicting (\d+) whole blocks, .* in (\d+) ms", log_of(cluster))
-    return [int(blocks) for blocks, milliseconds in paid if int(milliseconds) >= 200]
-
-
-def assert_lost_only_in_late_payments(cluster, lost):
-    wait_until(lambda: lost <= sum(late_payments(cluster)) * BLOCK // PAGE)  # the log is written later
-
-
 def test_an_old_clear_makes_no_request_cost_hot_values(cluster, open_cache):
     cache, keys = open_cache(cluster, 0, shared=True), keys_of("page", PAGES)
     use(cache, keys)
@@ -134,7 +120,7 @@ def test_an_old_clear_makes_no_request_cost_hot_values(cluster, open_cache):
     time.sleep(3)  # a clear keeps values from moving for 2 s
     cluster.connect(1).claim(4, wait=True, timeout=60)
     assert len(hot) > PAGES // 8
-    assert_lost_only_in_late_payments(cluster, cache.exists_many(hot).count(False))
+    assert all(cache.exists_many(hot))
 
 
 def test_a_value_that_cannot_fit_costs_no_other_member_a_value(cluster, open_cache):
@@ -168,17 +154,16 @@ def test_a_cold_member_gives_up_its_gaps_once_clears_have_ended(cluster, open_ca
     wait_until(lambda: use_pool() or idle.stats().claimed_bytes < BLOCKS // 8 * BLOCK, timeout=120)
 
 
-def test_a_member_stops_evicting_while_that_frees_no_block(cluster, open_cache):
+def test_a_member_that_has_private_values_in_every_block_frees_what_it_evicts(cluster, open_cache):
     busy, idle = (open_cache(cluster, head, shared=True) for head in range(2))
     private, keys = open_cache(cluster, 1), keys_of("cold", PAGES * 5 // 16)
     for first in range(0, len(keys), 6):
         assert use(idle, keys[first : first + 6]) == use(private, [keys[first]]) == 0
-    wait_until(lambda: flood(busy, 0.5) or busy.stats().evictions > PAGES, timeout=120)
-    assert idle.exists_many(keys).count(True) > len(keys) // 3
+    wait_until(lambda: flood(busy, 0.5) or not any(idle.exists_many(keys)), timeout=120)
+    wait_until(lambda: flood(busy, 0.5) or gaps_of(idle.stats()) < 2 * BLOCK, timeout=120)
+    assert use(private, keys[::6]) == len(keys[::6])
 
 
-@pytest.mark.release_only
-@pytest.mark.quiet  # moving may delay a request by only 0.2 s
 def test_values_that_are_read_as_they_move_hit_and_stay(cluster, open_cache):
     cache, claimer = open_cache(cluster, 0, shared=True), cluster.connect(1)
     keys = keys_of("page", PAGES)
@@ -193,10 +178,8 @@ def test_values_that_are_read_as_they_move_hit_and_stay(cluster, open_cache):
             sizes = cache.get_many_into(hot, buffers)
             missed |= {key for key, size in zip(hot, sizes, strict=True) if size is None}
     assert len(claims) == 5 and len(hot) > PAGES // 16
-    assert not any(cache.exists_many(missed))
-    assert_lost_only_in_late_payments(cluster, len(hot) - use(cache, hot))
-    stop_keeper(cache)()  # only its exit waits for the log
-    assert sum(late_payments(cluster)) < sum(map(int, re.findall(r"giving back (\d+)", log_of(cluster))))
+    assert not missed
+    assert use(cache, hot) == len(hot)
 
 
 def gaps_of(stats):
