@@ -7,8 +7,9 @@
 
 namespace tenure::sim {
 
-// kPry looks for other hosts' private bytes in the blocks of its own host's cache.
-enum class Verb : uint8_t { kSet, kGet, kExists, kDelete, kClear, kStats, kPry };
+// kPry looks for other hosts' private bytes in the blocks of its own host's cache. kClaim waits for as
+// many blocks as its item's size, and keeps them.
+enum class Verb : uint8_t { kSet, kGet, kExists, kDelete, kClear, kStats, kPry, kClaim };
 enum class Answer : uint8_t { kNone, kFalse, kTrue };
 
 // The first is private, and the rest are shared.

@@ -34,6 +34,7 @@ void Service::start() {
   ++lives_;
   program_.emplace(site_, name_, clock_lead, arguments_);
   program_->on_exit = [this](int code) { note_exit(code); };
+  program_->on_mail = on_mail;
 }
 
 void Service::start_after(Duration delay) {
@@ -80,11 +81,7 @@ User::User(Site& site, Ledger& ledger, Head of, unsigned number, const std::file
       head(of),
       ledger_(ledger) {
   on_failure = [] {};  // its agent or the devices were not there as it opened its caches
-}
-
-void User::start() {
-  Service::start();
-  program()->on_mail = [this](ByteView mail) { take(read_as<Call>(mail)); };
+  on_mail = [this](ByteView mail) { take(read_as<Call>(mail)); };
 }
 
 void User::kill() {

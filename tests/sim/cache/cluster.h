@@ -19,7 +19,7 @@ class Service {
   Program* program() { return program_ && program_->is_running() ? &*program_ : nullptr; }
   // Whether it runs, and has not been told to stop.
   bool is_up() { return program() != nullptr && !on_stop_; }
-  virtual void start();
+  void start();
   void start_after(Duration delay);  // unless it is started or killed meanwhile
   virtual void kill();
   // SIGTERM. `then` runs once it has ended, however that comes about.
@@ -28,6 +28,7 @@ class Service {
   Duration clock_lead{};
   // It has failed by itself, and will be started again.
   std::function<void()> on_failure;
+  std::function<void(ByteView)> on_mail;
 
  private:
   void note_exit(int code);
@@ -47,7 +48,6 @@ class User final : public Service {
   User(Site& site, Ledger& ledger, Head of, unsigned number, const std::filesystem::path& agent_socket,
        uint32_t largest_value);
 
-  void start() override;
   void kill() override;
   bool can_call() const;
   bool is_calling() const;

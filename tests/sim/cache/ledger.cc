@@ -13,7 +13,7 @@ constexpr Duration kLateEffects = 2s;
 constexpr Duration kExpiresEarly = 25ms;
 
 std::string describe(const Entry& entry) {
-  constexpr std::array kVerbs{"set", "get", "exists", "delete", "clear", "stats", "prying"};
+  constexpr std::array kVerbs{"set", "get", "exists", "delete", "clear", "stats", "prying", "claim"};
   std::string text =
       fmt::format("host {}'s {} of n{}", raw(entry.host), kVerbs.at(raw(entry.verb)), entry.space);
   if (entry.verb < Verb::kClear) text += fmt::format("/k{}", entry.item.key);
@@ -59,7 +59,7 @@ void Ledger::end(const Entries& entries, const Call& answered) {
       answer == Answer::kTrue ? judge_presence(*entry) : judge_miss(*entry);
     } else if (answer == Answer::kNone || (entry->verb == Verb::kSet && answer == Answer::kFalse)) {
       judge_failure(*entry);
-    } else if (entry->verb != Verb::kStats) {
+    } else if (entry->verb < Verb::kStats) {
       scheduler_.count(entry->verb == Verb::kSet     ? "sets"
                        : entry->verb == Verb::kClear ? "clears"
                                                      : "deletes");

@@ -44,7 +44,7 @@ Program::Program(Site& site, std::string label, Duration clock_lead, const Argum
   line_ = Fd(ends[0]);
   const Fd its_line(ends[1]);
   checked(setsockopt(line_.get(), SOL_SOCKET, SO_RCVTIMEO, &kLongestTurn, sizeof kLongestTurn), "setsockopt");
-  Setup setup{scheduler_.chance.bits(), clock_lead, site.give_way_odds};
+  Setup setup{scheduler_.chance.bits(), clock_lead, site.give_way_odds, site.tells_evictions};
   site.folder.path().string().copy(setup.ports.data(), setup.ports.size() - 1);
   checked(send(line_.get(), &setup, sizeof setup, 0), "send");
   pid_ = checked(fork(), "fork");

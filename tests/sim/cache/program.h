@@ -21,6 +21,7 @@ struct Site {
   const TempFolder folder{"/dev/shm"};
   const uint64_t give_way_odds;
   const Duration longest_delay;  // before a program notices what another has sent
+  bool tells_evictions = false;
   std::list<Program*> running;
   Time reached{};  // programs run a little ahead of the scheduler
 };

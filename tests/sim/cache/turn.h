@@ -22,6 +22,7 @@ struct Setup {
   uint64_t seed = 0;
   Duration clock_lead{};         // of its machine's monotonic clock over the run's
   uint64_t give_way_odds = 0;    // at one point in so many, a thread lets others go first
+  bool tells_evictions = false;  // see witness.h
   std::array<char, 96> ports{};  // a folder, in which Unix sockets stand in for TCP's
 };
 

@@ -57,6 +57,15 @@ bool sees_private_bytes_of_others(const std::filesystem::path& agent_socket) {
   return false;
 }
 
+bool claim_for_good(const std::filesystem::path& agent_socket, BlockCount blocks) try {
+  static Worker worker = connect({.socket = agent_socket});
+  static std::vector<Claim> claims;
+  claims.push_back(worker.claim({.blocks = blocks, .wait = true}, 5s));
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 Answer answer_of(std::optional<bool> result) {
   if (!result) return Answer::kNone;
   return *result ? Answer::kTrue : Answer::kFalse;
@@ -110,6 +119,9 @@ void make(Call& call, Cache& cache, const std::filesystem::path& agent_socket, u
       return;
     case Verb::kPry:
       items[0].answer = answer_of(sees_private_bytes_of_others(agent_socket));
+      return;
+    case Verb::kClaim:
+      items[0].answer = answer_of(claim_for_good(agent_socket, items[0].size));
       return;
     case Verb::kStats:
       if (const std::optional<CacheStats> stats = cache.stats()) {
