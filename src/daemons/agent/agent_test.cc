@@ -145,6 +145,24 @@ TEST(AgentOnASlowPath, BeatsAgainThoughHandshakesTakeOverTwoSeconds) {
   EXPECT_NE(rig.record(0).beat, beat);
 }
 
+TEST(AgentOnASlowPath, BeatsAsSoonAfterACutAsEverOnceThePathIsQuickAgain) {
+  control::TestPool pool;
+  const device::Rig& rig = pool.add(1100);
+  const Host host(pool);
+  for (const Duration cut : {2200ms, 2400ms, 2600ms}) {
+    pool.round_trip = 700ms;
+    pool.pass(5s);
+    pool.round_trip = control::TestPool::kRoundTrip;
+    pool.pass(2s);
+    pool.down[0] = true;
+    pool.pass(cut);
+    pool.down[0] = false;
+    const uint64_t beat = rig.record(0).beat;
+    pool.pass(400ms);
+    EXPECT_NE(rig.record(0).beat, beat);
+  }
+}
+
 // Its device takes 25 new connections a second.
 class Crowd : public testing::Test {
  protected:
