@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness import BLOCK, TENURE, pause, wait_until
-from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper
+from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper, truncate
 from values import MIB, spawn_user, value_of
 
 
@@ -128,8 +128,8 @@ DAMAGES = {
     "size": lambda cluster: overwrite(cluster, ENTRY + SIZE, struct.pack("<Q", 1 << 60)),
     "piece": lambda cluster: overwrite(cluster, ENTRY + PIECE, struct.pack("<Q", 4 << 43 | 1 << 40)),
     "header": lambda cluster: overwrite(cluster, OFFERS, b"\xff" * 400),
-    "emptied": lambda cluster: os.truncate(index_of(cluster), 0),
-    "cut": lambda cluster: os.truncate(index_of(cluster), 8192),
+    "emptied": lambda cluster: truncate(cluster, 0),
+    "cut": lambda cluster: truncate(cluster, 8192),
 }
 
 
@@ -224,6 +224,7 @@ def test_a_dotted_socket_keeps_the_files_that_version_0_2_0_gave_its_cache(confi
 
 
 def test_a_flipped_bit_in_an_entrys_state_brings_back_no_earlier_value(one_cluster, open_cache):
+    one_cluster.damages_index = True
     cache = open_cache(one_cluster)
     assert cache.set("key", b"earlier")
     keeper = cache.stats().keeper_pid

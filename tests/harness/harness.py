@@ -234,6 +234,7 @@ class Cluster:
         self.dir = Path(directory)
         self.transport = transport
         self.workers = []
+        self.damages_index = False  # on purpose
         self.others = []
         self.other_folders = []  # in which its daemons may run, as on other machines
         self.ports = HeldPorts()
@@ -371,7 +372,7 @@ class Cluster:
         return False
 
     def close(self):
-        """Ends every process, gives the memory back, and fails if a daemon crashed or a sanitizer spoke."""
+        """Ends every process, gives the memory back, and fails if a daemon or a sanitizer told of trouble."""
         try:
             for worker in self.workers:
                 worker.discard()
@@ -384,6 +385,7 @@ class Cluster:
                     daemon.process.kill()
                     daemon.process.wait()
             self.ports.close()
+            keepers_said = [file.read_text(errors="replace") for file in self.runtime.glob("*.cache.log")]
             self.tenure("down", check=self.runtime.exists())
             for folder in self.other_folders:
                 run(TENURE, "down", "--dir", folder, check=False)
@@ -391,6 +393,8 @@ class Cluster:
         for name, text in said.items():
             print(f"--- {name}\n{text[-6000:]}")  # pytest shows it if the test failed
         assert not [name for name, text in said.items() if TROUBLE.search(text)]
+        damage = re.findall("the index is damaged.*", "\n".join([*keepers_said, *said.values()]))
+        assert self.damages_index or not damage
         assert not [daemon.argv for daemon in self.others if CRASHES & set(daemon.statuses)]
         shutil.rmtree(self.dir, ignore_errors=True)  # the logs are preallocated, and add up
 

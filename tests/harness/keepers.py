@@ -29,7 +29,13 @@ def first_block(cluster):
         return int.from_bytes(index.read(8), "little")
 
 
+def truncate(cluster, size):
+    cluster.damages_index = True
+    os.truncate(index_of(cluster), size)
+
+
 def overwrite(cluster, offset, data):
+    cluster.damages_index = True
     with index_of(cluster).open("r+b") as index:
         index.seek(offset)
         index.write(data)
