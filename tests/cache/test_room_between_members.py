@@ -1,6 +1,7 @@
 """A member gives up room only for what another has lacked, and that one gets it."""
 
 import contextlib
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,13 +9,15 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenure
-from harness import BLOCK, wait_until
+from harness import BLOCK, native_env, wait_until
+from releases import PREVIOUS, build
 from sharing import start_sharing
 from values import KIB
 
 BLOCKS = 96
 PAGE = bytes(256 * KIB)
 IN_BLOCK = BLOCK // len(PAGE)
+MIXES = [pytest.mark.release_only, pytest.mark.timeout(1800)]  # it may have to build that release
 
 
 @pytest.fixture
@@ -54,7 +57,24 @@ def test_the_gaps_of_a_clear_go_to_a_member_that_is_short(cluster, open_cache):
     assert all(idle.exists_many(kept))
 
 
-def test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit_leaves(cluster, open_cache):
+@pytest.fixture(params=[None, pytest.param(0, marks=MIXES), pytest.param(1, marks=MIXES)])
+def old_keeper(request, cluster):
+    """On that head, one of the previous release. Yields its process id."""
+    if request.param is None:
+        yield None
+        return
+    argv = [build(PREVIOUS) / "bin" / "tenure", "cache", "--head", str(request.param), "--dir", cluster.dir]
+    with subprocess.Popen(argv, env=native_env()) as keeper:
+        try:
+            wait_until((cluster.runtime / f"host-{request.param}.cache.sock").exists)
+            yield keeper.pid
+        finally:
+            keeper.kill()
+
+
+def test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit_leaves(
+    cluster, old_keeper, open_cache
+):
     idle = open_cache(cluster, 1, shared=True)
     busy = open_cache(cluster, 0, namespace="limited", shared=True)
     held, more = BLOCKS * 5 // 8, 4  # the first is above its share, so the managers take nothing for it
@@ -65,6 +85,7 @@ def test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit
     wait_until(lambda: flood(busy, 0.3, pause=0) or blocks_of(busy) >= held + more, timeout=60)
     flood(busy, 2, pause=0)
     assert idle.exists_many(keys).count(False) <= 2 * more * IN_BLOCK
+    assert old_keeper in (None, busy.stats().keeper_pid, idle.stats().keeper_pid)
 
 
 def test_a_waiting_job_gets_none_of_the_room_that_members_would_give_each_other(cluster, open_cache):
@@ -72,7 +93,7 @@ def test_a_waiting_job_gets_none_of_the_room_that_members_would_give_each_other(
     job, done = cluster.connect(2), threading.Event()
     claims = [job.claim(1) for _ in range(BLOCKS // 3)]
     keys = fill(idle, "cold", BLOCKS // 3)
-    fill(busy, "first", BLOCKS // 3)
+    warm = fill(busy, "first", BLOCKS // 3)
 
     def train():
         while not done.is_set():
@@ -83,6 +104,7 @@ def test_a_waiting_job_gets_none_of_the_room_that_members_would_give_each_other(
         threads.submit(train)
         try:
             time.sleep(2)
+            busy.touch_many(warm)
             flood(busy, 5)
         finally:
             done.set()

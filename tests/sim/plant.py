@@ -45,7 +45,7 @@ def main() -> None:
         plant(name, bugs[name], Path(copy))
     for name, bug in bugs.items():
         if bug.get("build", "usual") == options.list:
-            how = bug.get("tests", bug.get("seed", "1"))
+            how = bug.get("tests", bug.get("seed", "1")) + bug.get("flag", "")
             print(name, bug["file"], bug.get("label", "planted"), how, bug["caught_by"])
 
 

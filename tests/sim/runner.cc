@@ -26,6 +26,7 @@ struct Options {
   std::vector<uint64_t> also;
   std::vector<std::string> until;
   std::string control;
+  std::string control_flag;
   bool twice = false;
   bool counts = false;
 };
@@ -115,11 +116,13 @@ int expect_none_to_fail(const Options& options) {
   return failures > 0 ? 1 : 0;
 }
 
-bool passes_in(const std::string& program, uint64_t seed) {
+bool passes_in_control(const Options& options, uint64_t seed) {
+  const char* const program = options.control.c_str();
+  const char* const flag = options.control_flag.empty() ? nullptr : options.control_flag.c_str();
   const std::string first = std::to_string(seed);
   const pid_t pid = checked(fork(), "fork");
   if (pid == 0) {
-    execl(program.c_str(), program.c_str(), "--first", first.c_str(), "--seeds", "1", nullptr);
+    execl(program, program, "--first", first.c_str(), "--seeds", "1", flag, nullptr);
     _exit(127);
   }
   int status = 0;
@@ -134,7 +137,7 @@ int expect_one_to_fail(const Options& options) {
     const auto is_found = [&](const std::string& text) {
       return outcome.failure.find(text) != std::string::npos;
     };
-    if (!caught && std::ranges::any_of(options.until, is_found) && passes_in(options.control, seed)) {
+    if (!caught && std::ranges::any_of(options.until, is_found) && passes_in_control(options, seed)) {
       caught = true;
       fmt::print("Caught by seed {}\n", seed);
     }
@@ -168,6 +171,8 @@ int run_seeds(CLI::App& app, int argc, char** argv, Scenario scenario) {
                       ->check(CLI::ExistingFile);
   app.add_option("--until", options.until, "For a planted bug: succeed once a failure has one of these texts")
       ->delimiter('|')
+      ->needs(control);
+  app.add_option("--control-flag", options.control_flag, "The flag that chooses the same scenario there")
       ->needs(control);
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
   app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");
