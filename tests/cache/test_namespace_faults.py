@@ -75,6 +75,31 @@ def test_a_floor_outlasts_a_claim_that_its_hosts_other_values_could_pay(
             pytest.fail(f"{lost} of its {len(keys)} values are lost")
 
 
+@known(reason="a name keeps its place on the devices")
+def test_a_lifted_rule_frees_its_place(configure):
+    cluster = start_members(configure, hosts=1, devices=1)
+    for number in range(1024):
+        cluster.tenure("namespace", "set", f"tenant-{number}", "--limit", "2MiB", "--timeout", "60s")
+    cluster.tenure("namespace", "set", "tenant-0", "--limit", "none", "--timeout", "60s")
+    done = cluster.tenure("namespace", "set", "another", "--limit", "2MiB", "--timeout", "60s", check=False)
+    if "at most 1024" in done.stderr:
+        pytest.fail(done.stderr)
+    assert done.returncode == 0, done.stderr
+
+
+@known(reason="only its keeper erases a host's values for another host's library")
+def test_a_clear_needs_no_paused_keeper(configure, open_cache):
+    cluster = start_members(configure, hosts=2)
+    holder = member(cluster, open_cache, 0)
+    clearer = open_cache(cluster, 1, 5, shared=True, namespace="ruled")
+    assert holder.set("key", b"value")
+    with keeper_paused(holder):
+        if not clearer.clear():
+            pytest.fail("the clear has failed")
+        assert holder.get("key") is None
+    assert clearer.get("key") is None
+
+
 @known(reason="a parcel has only the namespace's id")
 def test_a_namespace_keeps_its_name_once_only_an_heir_has_it(configure, open_cache):
     cluster = start_members(configure, hosts=2)

@@ -3,6 +3,8 @@
 import json
 import re
 
+import pytest
+
 from harness import wait_until
 from monitoring import address, get, wait_ready
 from sharing import WAITS_FOR_HOLDERS, start_members
@@ -59,6 +61,42 @@ def test_a_clear_takes_one_shared_namespace_from_every_host(configure, open_cach
     assert [cache.get_many([*"ab"]) for cache in caches] == [[None, None]] * 2
     assert [cache.get("a") for cache in others] == [b"x", b"x"]
     assert caches[0].set("a", b"y") and caches[1].get("a") == b"y"
+
+
+def test_a_clear_fails_while_an_agent_cannot_find_its_keepers_index(configure, open_cache):
+    cluster = start_members(configure, hosts=2, transport="tcp")
+    writer, reader = (
+        open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True, namespace="n") for head in (0, 1)
+    )
+    assert writer.set("key", b"value")
+    cluster.agents[0].stop()
+    cluster.set_config("host", 0, socket=str(cluster.runtime / "moved.sock"))
+    cluster.agents[0].start()
+    cluster.wait_attached(0)
+    done = cluster.tenure("namespace", "clear", "n", "--timeout", "1s", check=False)
+    assert reader.get("key") is None if done.returncode == 0 else "host-0" in done.stderr
+
+
+def test_a_host_that_has_never_shared_holds_up_no_clear(configure, open_cache):
+    cluster = start_members(configure, hosts=2, transport="tcp")
+    cluster.tenure("host", "unshare", 1, "--timeout", "60s")
+    cache = open_cache(cluster, 0, WAITS_FOR_HOLDERS, shared=True, namespace="n")
+    assert cache.set("key", b"value") and open_cache(cluster, 1).set("key", b"value")
+    cluster.agents[1].pause()
+    assert cluster.json("namespace", "clear", "n", "--timeout", "20s")["values"] == 1
+    cluster.agents[1].resume()
+    assert cache.get("key") is None
+
+
+@pytest.mark.release_only
+@pytest.mark.long
+def test_a_clear_of_millions_succeeds_at_its_first_try(configure, open_cache):
+    cluster = start_members(configure, hosts=1, size="1GiB")
+    cache = open_cache(cluster, 0, WAITS_FOR_HOLDERS, shared=True, namespace="n")
+    for first in range(0, 2_000_000, 2000):
+        assert all(cache.set_many((str(number), b"x") for number in range(first, first + 2000)))
+    assert cluster.json("namespace", "clear", "n")["values"] == 2_000_000
+    assert not any(cache.exists_many([str(number) for number in range(0, 2_000_000, 999)]))
 
 
 def test_a_thousand_names_stay_text_everywhere(one_cluster, open_cache):

@@ -43,10 +43,10 @@ void UserCounts::copy_to(std::shared_ptr<agent::CountFile> file) {
 
 void UserCounts::enter(const CacheOptions& options, OpenCache& cache, const Index* index) {
   if (index == nullptr || !ledger_) return;
-  if (cache.entered_in == index->header().id && (cache.row == nullptr || cache.row->space == cache.id))
-    return;
+  const uint64_t ids = index->header().id + index->annex().aliases;
+  if (cache.entered_in == ids && (cache.row == nullptr || cache.row->space == cache.id)) return;
   const SpaceName name(options);
-  cache = {cache.space, ledger_->enter(name, *index), name.id_in(*index), index->header().id};
+  cache = {cache.space, ledger_->enter(name, *index), name.id_in(*index), ids};
 }
 
 void UserCounts::use_ledger(std::unique_ptr<Ledger> ledger, const Index* index) {
@@ -99,7 +99,7 @@ void UserCounts::report(Worker& worker, const Index* index) {
   std::vector<std::pair<std::string, uint64_t>> news;
   {
     const MutexLock lock(mutex_);
-    const uint64_t id = index != nullptr ? index->header().id : 0;
+    const uint64_t id = index != nullptr ? index->header().id + index->annex().aliases : 0;
     if (std::exchange(reported_in_, id) == id) return;
     for (auto& [options, cache] : open_) enter(*options, cache, index);
     for (auto& [name, space] : spaces_) {

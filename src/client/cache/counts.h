@@ -39,7 +39,7 @@ class UserCounts {
     Spaces::value_type* space = nullptr;
     Ledger::Row* row = nullptr;
     NamespaceId id{};         // which the row has, until another namespace takes it
-    uint64_t entered_in = 0;  // the index
+    uint64_t entered_in = 0;  // the index, and its count of aliases
   };
 
   void enter(const CacheOptions& options, OpenCache& cache, const Index* index)

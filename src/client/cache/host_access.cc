@@ -227,11 +227,15 @@ void HostAccess::note_sharing() {
 
 bool HostAccess::tell_keeper() {
   if (!anchor_ || !index_) return false;
+  // A capacity may have been stated under an id that has gone to another name.
+  if (const uint32_t aliases = index_->annex().aliases; std::exchange(aliases_, aliases) != aliases)
+    untold_ = true;
   while (untold_ || !opened_.empty()) {
-    const KeeperRequest hello{.verb = Verb::kHello,
-                              .index = index_->header().id,
-                              .space = opened_.empty() ? no_namespace() : opened_.begin()->id_in(*index_)};
-    if (!anchor_->post(hello, bytes_of_all(stated_capacities()))) return false;
+    KeeperRequest hello{.verb = Verb::kHello, .index = index_->header().id, .space = no_namespace()};
+    Bytes items =
+        opened_.empty() ? Bytes() : name_namespace(hello, opened_.begin()->identity_in(*index_), *index_);
+    append(items, bytes_of_all(stated_capacities()));
+    if (!anchor_->post(hello, items)) return false;
     if (opened_.empty()) {
       untold_ = false;
     } else {
@@ -288,7 +292,8 @@ std::shared_ptr<const Index> HostAccess::index() {
   index_.reset();
   index_ = map_index(Index::Use::kAny);
   if (index_) {
-    for (const SpaceName& name_space : std::exchange(to_clear_, {})) index_->clear(name_space.id_in(*index_));
+    for (const SpaceName& name : std::exchange(to_clear_, {}))
+      name.shared ? void(index_->clear(identity_of(name.text))) : index_->clear(index_->id_of(name.text));
   }
   return index_;
 }

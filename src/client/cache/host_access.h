@@ -124,6 +124,7 @@ class HostAccess {
   std::vector<std::unique_ptr<KeeperLink>> idle_ ABSL_GUARDED_BY(mutex_);
   std::map<SpaceName, std::multiset<uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);  // by namespace
   bool untold_ ABSL_GUARDED_BY(mutex_) = false;             // one has ended since the last hello
+  uint32_t aliases_ ABSL_GUARDED_BY(mutex_) = 0;            // the index's, when it last told
   std::set<SpaceName> opened_ ABSL_GUARDED_BY(mutex_);      // with a capacity, unknown to the keeper
   std::set<SpaceName> unanswered_ ABSL_GUARDED_BY(mutex_);  // of those, the ones that were sent
   std::vector<EntryRef> writing_ ABSL_GUARDED_BY(mutex_);

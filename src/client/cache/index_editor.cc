@@ -136,6 +136,28 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   return EntryRef(id, word);
 }
 
+void IndexEditor::add_owner(NamespaceId space, const SpaceIdentity& identity, SpaceOwner::Notes notes) {
+  const EntryId id = index_.header().unused_entries;
+  IndexEntry& entry = index_.entry(id);
+  expect_sound(raw(id) < index_.entries_used() && (entry.state & (state::kReader - 1)) == 0);
+  index_.header().unused_entries = entry.next;
+  entry.space = identity.id;
+  entry.size = identity.tag;
+  entry.piece = std::bit_cast<ValuePiece>(raw(identity.id) ^ identity.tag);
+  entry.used = std::bit_cast<uint64_t>(notes);
+  entry.more = LinkId{};
+  entry.hash[0] = raw(space);
+  entry.hash[1] = kOwnerMark;
+  entry.next = index_.bucket_of(index_.name_in(id)).load();
+  entry.state = state::version(entry.state) + state::kVersionStep;
+  index_.bucket_of(index_.name_in(id)) = id;
+}
+
+void IndexEditor::remove_owner(EntryId id) {
+  remove(id);
+  index_.entry(id).hash[1] = 0;
+}
+
 bool IndexEditor::is_newest(EntryRef ref) const {
   const Index::SeenEntries found = index_.walk(index_.name_in(ref.id()));
   return !found.empty() && found.front().ref == ref;

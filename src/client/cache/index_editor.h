@@ -17,6 +17,9 @@ class IndexEditor {
   // Links an entry that is valid and being written. Nothing if there are too few links for its pieces.
   // REQUIRES: find_unused_entry().
   std::optional<EntryRef> add(const HashedKey& name, uint64_t size, std::span<const ValuePiece> pieces);
+  // Links an entry that says whose the values with that id are. REQUIRES: find_unused_entry().
+  void add_owner(NamespaceId space, const SpaceIdentity& identity, SpaceOwner::Notes notes);
+  void remove_owner(EntryId id);
   // Gives every value a checksum, if an earlier release left the index.
   void seal_once();
   bool is_newest(EntryRef ref) const;  // of its key's entries

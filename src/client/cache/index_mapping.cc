@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kWindowBytes = 64 << 10;
 static_assert(offsetof(IndexFile, buckets) <= kWindowBytes);
 
-constexpr size_t bytes_to_map(bool is_narrow) { return is_narrow ? 3 * kWindowBytes : sizeof(IndexFile); }
+constexpr size_t bytes_to_map(bool is_narrow) { return is_narrow ? 4 * kWindowBytes : sizeof(IndexFile); }
 
 std::atomic<ListedIndex*> listed_indexes = nullptr;
 struct sigaction earlier_action;
@@ -77,7 +77,9 @@ IndexMapping::IndexMapping(const Fd& file, size_t bytes) : file_(map(file, bytes
 void* IndexMapping::move_window_to(void* part) const {
   char* const start = reinterpret_cast<char*>(file_);
   const size_t offset = static_cast<char*>(part) - start;
-  const size_t number = offset < offsetof(IndexFile, entries) ? 0 : 1;
+  const size_t number = offset < offsetof(IndexFile, entries) ? 0
+                        : offset < offsetof(IndexFile, links) ? 1
+                                                              : 2;
   char* const window = start + (1 + number) * kWindowBytes;
   // Unlike mmap(), it needs no descriptor. It fails once the mapping has turned into zeros, which then do.
   if (const size_t first = offset - offset % kWindowBytes;

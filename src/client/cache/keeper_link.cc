@@ -31,6 +31,13 @@ KeeperLink::KeeperLink(const Path& agent_socket) {
   }
 }
 
+Bytes name_namespace(KeeperRequest& request, const SpaceIdentity& space, const Index& index) {
+  request.space = space.id;
+  if (space.tag == 0 || index.annex().takes_tags == 0) return {};
+  request.verb = Verb{raw(request.verb) | kTagged};
+  return copy_of(bytes_of(space.tag));
+}
+
 bool KeeperLink::send(const KeeperRequest& request, ByteView items) {
   Bytes message = copy_of(bytes_of(request));
   append(message, items);

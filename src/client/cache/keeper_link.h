@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/cache/index.h"
 #include "client/cache/messages.h"
 #include "core/base/bytes.h"
 #include "core/base/system.h"
@@ -32,6 +33,9 @@ class SilentKeeper : public std::runtime_error {
 
 using Interrupted = std::function<bool()>;
 inline constexpr Duration kInterruptCheck = 100ms;
+
+// Names the namespace in `request`, and returns what must then come before its items.
+Bytes name_namespace(KeeperRequest& request, const SpaceIdentity& space, const Index& index);
 
 class KeeperLink {
  public:

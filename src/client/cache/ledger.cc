@@ -52,7 +52,7 @@ Ledger::Census Ledger::census(const Ledger* ledger, const Index& index, std::opt
   const Instant now = Instant::clock::now();
   index.for_each_entry([&](EntryId id, uint64_t word) {
     const NamespaceId space = index.entry(id).space;
-    if (!state::is_visible(word) || only.value_or(space) != space) return;
+    if (!state::is_visible(word) || only.value_or(space) != space || index.has_expired(id)) return;
     Figures& figures = all[space];
     ++figures.values;
     figures.bytes += index.entry(id).size;
@@ -65,7 +65,7 @@ Ledger::Census Ledger::census(const Ledger* ledger, const Index& index, std::opt
     if (!all.contains(space) && (row.hits | row.misses | row.evictions) == 0) continue;
     const auto& text = ledger->file_.names[&row - ledger->file_.rows.data()];
     std::string name(text.begin(), text.begin() + std::min<size_t>(row.name_bytes, text.size()));
-    const bool is_named = space == (is_shared(space) ? shared_id_of(name) : index.id_of(name));
+    const bool is_named = space == (is_shared(space) ? index.id_of(identity_of(name)) : index.id_of(name));
     if (!is_named && !is_shared(space) && !all.contains(space)) continue;  // its id is an earlier index's
     Figures& figures = all[space];
     figures.hits += row.hits;

@@ -8,6 +8,15 @@
 
 namespace tenure::cache {
 
+inline void add_to(NamespaceStats& sum, const NamespaceStats& part) {
+  sum.values += part.values;
+  sum.bytes += part.bytes;
+  sum.coldest = std::max(sum.coldest, part.coldest);
+  sum.hits += part.hits;
+  sum.misses += part.misses;
+  sum.evictions += part.evictions;
+}
+
 class Ledger {
  public:
   struct alignas(64) Row {

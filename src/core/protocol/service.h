@@ -38,18 +38,22 @@ struct ServiceRequest {
 };
 
 // A question's id says what it is about. A clear's has the 40 bits of its shared namespace's hash.
-enum class AgentTopic : uint8_t { kHoldings, kTotals, kNamespaces, kClear };
+enum class AgentTopic : uint8_t { kHoldings, kTotals, kNamespaces, kClear, kClearUntold };
 inline constexpr uint64_t kTotalsPrefix = 0x544f544c;  // "TOTL"
 // So an agent of 0.5.1 answers with its totals, and does not have its workers list their blocks.
 inline constexpr uint64_t kNamespacesPrefix = kTotalsPrefix << 16 | 0x4e53;
 inline constexpr uint64_t kClearPrefix = 'C';
+inline constexpr uint64_t kClearUntoldPrefix = 'U';
+constexpr bool is_clear(AgentTopic topic) { return topic >= AgentTopic::kClear; }
 constexpr uint64_t question_id(AgentTopic topic, uint64_t random, uint64_t subject = 0) {
-  if (topic == AgentTopic::kClear) return kClearPrefix << 56 | subject << 24 >> 8 | random >> 48;
+  const uint64_t prefix = topic == AgentTopic::kClear ? kClearPrefix : kClearUntoldPrefix;
+  if (is_clear(topic)) return prefix << 56 | subject << 24 >> 8 | random >> 48;
   if (topic == AgentTopic::kNamespaces) return kNamespacesPrefix << 16 | random >> 48;
   return topic == AgentTopic::kTotals ? kTotalsPrefix << 32 | random >> 32 : random | uint64_t{1} << 63;
 }
 constexpr AgentTopic topic_of(uint64_t id) {
   if (id >> 56 == kClearPrefix) return AgentTopic::kClear;
+  if (id >> 56 == kClearUntoldPrefix) return AgentTopic::kClearUntold;
   if (id >> 16 == kNamespacesPrefix) return AgentTopic::kNamespaces;
   return id >> 32 == kTotalsPrefix ? AgentTopic::kTotals : AgentTopic::kHoldings;
 }

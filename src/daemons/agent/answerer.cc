@@ -25,7 +25,7 @@ Task<> Answerer::answer_all(DeviceIndex device) {
   for (size_t index = 0; index < ids.payload.size() / sizeof(uint64_t); ++index) {
     const auto id = read_as<uint64_t>(ids.payload, index);
     std::string& answer = answers[topic_of(id)];
-    if (answer.empty() || topic_of(id) == AgentTopic::kClear) {
+    if (answer.empty() || is_clear(topic_of(id))) {
       Task<std::string> asking = ask_(id);
       answer = co_await asking;
     }

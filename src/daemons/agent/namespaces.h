@@ -5,12 +5,11 @@
 
 namespace tenure::agent {
 
-// A name that is not UTF-8 gets C's escapes.
-std::string as_text(const std::string& name);
-
-// {"namespaces": [[id, name or null, values, bytes, coldest ns, hits, misses, evictions]]}
+// {"namespaces": [[id, name or null, values, bytes, coldest ns, hits, misses, evictions, tag]]}. Past some
+// thousands, those that are idlest and have no rules are summed under one name.
 Json list_namespaces(const std::filesystem::path& socket, bool has_keeper);
-// {"erased", "arrivals"}. See Index::arrivals.
-Json clear_namespace(const std::filesystem::path& socket, uint64_t hash);
+// {"erased", "arrivals", "has_more"}. See Index::arrivals. `keepers` have a slot. With `only_untold`, it
+// spares the values whose namespace's tag is known, and adds {"owners": [[tag, the id that it has here]]}.
+Json clear_namespace(const std::filesystem::path& socket, int64_t keepers, uint64_t hash, bool only_untold);
 
 }  // namespace tenure::agent

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/cache/ledger.h"
-#include "daemons/agent/namespaces.h"
+#include "core/protocol/cache_counts.h"
 #include "daemons/monitor/holdings.h"
 #include "daemons/monitor/host_totals.h"
 
@@ -17,23 +17,81 @@ constexpr BlockCount kRoomForNames = 2 << 20;  // see ask_agent
 // A listing is repeated no sooner than this for each namespace on each host, so it takes about 1% of a core.
 constexpr Duration kRestPerRow = 200us;
 
-struct Sum : NamespaceStats {
-  NamespaceRules rules;
+constexpr size_t kMostPolled = 1024;  // for the metrics, beside those with rules
 
-  void add(const NamespaceStats& part) {
-    values += part.values;
-    bytes += part.bytes;
-    coldest = std::max(coldest, part.coldest);
-    hits += part.hits;
-    misses += part.misses;
-    evictions += part.evictions;
-  }
+struct Sum : NamespaceStats {
+  std::string name;
+  bool shared = false;
+  NamespaceRules rules;
 };
 
-Json row_of(const std::string& name, bool shared, const Sum& sum) {
+// Shared namespaces go by their identities, and private ones by their names.
+class Sums {
+ public:
+  explicit Sums(const control::Policy& policy) {
+    for (const auto& [id, ruled] : policy.namespaces) {
+      if (!ruled.rules.any()) continue;
+      Sum& sum = shared_[cache::identity_of_rules(id, ruled.name)];
+      sum.name = cache::as_text(ruled.name);
+      sum.rules = ruled.rules;
+    }
+  }
+
+  // Throws Json::exception. Only a member has a say in the shared ones.
+  void add(const Json& row, bool is_member) {
+    const cache::SpaceIdentity identity{row.at(0), row.size() > 8 ? row.at(8).get<uint64_t>() : 0};
+    if (is_shared(identity.id) && !is_member) return;
+    const bool is_named = !row.at(1).is_null();
+    Sum& sum = is_shared(identity.id) ? shared_[identity] : private_[is_named ? row.at(1) : "(unnamed)"];
+    if (is_named) sum.name = row.at(1);
+    cache::add_to(sum, {row.at(2), row.at(3), Duration(row.at(4)), row.at(5), row.at(6), row.at(7)});
+  }
+
+  std::vector<Sum> busiest_first() && {
+    std::vector<Sum> all;
+    for (auto& [name, sum] : private_) all.emplace_back(std::move(sum)).name = name;
+    for (auto next = shared_.begin(); next != shared_.end();) {
+      auto& [identity, sum] = *next++;
+      // What came with no tag counts for the first name that has its id.
+      if (identity.tag == 0 && next != shared_.end() && next->first.id == identity.id) {
+        cache::add_to(next->second, sum);
+        if (next->second.name.empty()) next->second.name = sum.name;
+        if (!next->second.rules.any()) next->second.rules = sum.rules;
+        continue;
+      }
+      // A host that has only inherited a namespace's values knows no name.
+      if (sum.name.empty() && identity.id != cache::shared_id_of(""))
+        sum.name = fmt::format("(unnamed {:x})", raw(identity.id));
+      all.emplace_back(std::move(sum)).shared = true;
+    }
+    std::ranges::sort(all, [](const Sum& one, const Sum& other) {
+      return std::forward_as_tuple(other.hits + other.misses, other.bytes, one.name, one.shared) <
+             std::forward_as_tuple(one.hits + one.misses, one.bytes, other.name, other.shared);
+    });
+    return all;
+  }
+
+ private:
+  std::map<cache::SpaceIdentity, Sum> shared_;
+  std::map<std::string, Sum> private_;
+};
+
+// So that no two rows have one name and scope, those that agents have summed join the rest.
+void sum_the_idlest(std::vector<Sum>& sums, size_t most) {
+  std::map<bool, Sum> others;
+  size_t kept = 0;
+  std::erase_if(sums, [&](const Sum& sum) {
+    if (sum.rules.any() || (sum.name != kOtherNamespaces && kept++ < most)) return false;
+    cache::add_to(others[sum.shared], sum);
+    return true;
+  });
+  for (const auto& [shared, sum] : others) sums.push_back({sum, std::string(kOtherNamespaces), shared});
+}
+
+Json row_of(const Sum& sum) {
   const std::optional<Duration> age = sum.rules.greatest_age();
-  return {{"name", name},
-          {"shared", shared},
+  return {{"name", sum.name},
+          {"shared", sum.shared},
           {"values", sum.values},
           {"bytes", sum.bytes},
           {"coldest_s", sum.values > 0 ? Json(in_seconds(sum.coldest)) : Json()},
@@ -57,12 +115,11 @@ std::vector<DeviceIndex> devices_of(Head head, const control::Summary& status) {
 }
 
 Task<HostAnswers> ask_hosts(std::shared_ptr<control::PoolView> view, control::Summary status,
-                            AgentTopic topic, const char* field, uint64_t subject) {
+                            AgentTopic topic, const char* field, std::map<Head, uint64_t> subjects) {
   std::map<Head, Task<AgentAnswer>> questions;
-  for (const control::HostSummary& host : status.hosts) {
-    questions[host.head] =
-        ask_agent(view->services, devices_of(host.head, status), host.head, topic, kRoomForNames, subject);
-  }
+  for (const auto& [head, subject] : subjects)
+    questions[head] =
+        ask_agent(view->services, devices_of(head, status), head, topic, kRoomForNames, subject);
   HostAnswers answers;
   for (auto& [head, question] : questions) {
     const AgentAnswer answer = co_await question;
@@ -72,50 +129,32 @@ Task<HostAnswers> ask_hosts(std::shared_ptr<control::PoolView> view, control::Su
     } else if (json.contains("failure") && json["failure"].is_string()) {
       answers.failures[head] = json["failure"];
     } else {
-      answers.failures[head] =
-          answer.failure.empty() ? "its agent is too old, or makes no sense" : answer.failure;
+      answers.failures[head] = answer.failure.empty() ? kSenseless : answer.failure;
     }
   }
   co_return answers;
 }
 
-Task<Json> list_namespaces(std::shared_ptr<control::PoolView> view, control::Summary status) {
-  Task<HostAnswers> asking = ask_hosts(view, status, AgentTopic::kNamespaces, "namespaces");
+Task<Json> list_namespaces(std::shared_ptr<control::PoolView> view, control::Summary status, size_t most) {
+  std::map<Head, uint64_t> all;
+  for (const control::HostSummary& host : status.hosts) all[host.head] = 0;
+  Task<HostAnswers> asking = ask_hosts(view, status, AgentTopic::kNamespaces, "namespaces", all);
   HostAnswers answers = co_await asking;
-  // A host that has only inherited a shared namespace's values knows just its id.
-  std::map<uint64_t, Sum> by_id;
-  std::map<uint64_t, std::string> names;
-  std::map<std::pair<std::string, bool>, Sum> sums;
-  for (const auto& [id, ruled] : status.pool.policy.namespaces) {
-    if (!ruled.rules.any()) continue;
-    names[id] = agent::as_text(ruled.name);
-    by_id[id].rules = ruled.rules;
-  }
-  for (const auto& [head, answer] : answers.given) {
+  Sums sums(status.pool.policy);
+  for (const control::HostSummary& host : status.hosts) {
     try {
-      for (const Json& row : answer.at("namespaces")) {
-        const uint64_t id = row.at(0);
-        const bool is_shared = cache::is_shared(cache::NamespaceId{id});
-        const bool is_named = !row.at(1).is_null();
-        if (is_shared && is_named) names[id] = row.at(1);
-        (is_shared ? by_id[id] : sums[{is_named ? row.at(1) : "(unnamed)", false}])
-            .add({row.at(2), row.at(3), Duration(row.at(4)), row.at(5), row.at(6), row.at(7)});
-      }
+      const auto answer = answers.given.extract(host.head);
+      if (!answer) continue;
+      for (const Json& row : answer.mapped().at("namespaces")) sums.add(row, host.is_member);
     } catch (const Json::exception&) {
-      answers.failures[head] = "its agent's answer makes no sense";
+      answers.failures[host.head] = "its agent's answer makes no sense";
     }
   }
-  for (const auto& [id, sum] : by_id) {
-    Sum& named = sums[{names.contains(id) ? names[id] : fmt::format("(unnamed {:x})", id), true}];
-    named.add(sum);
-    if (sum.rules.any()) named.rules = sum.rules;
-  }
-  std::vector<std::pair<std::pair<std::string, bool>, Sum>> sorted(sums.begin(), sums.end());
-  std::ranges::stable_sort(sorted, std::greater(), [](const auto& each) {
-    return std::pair(each.second.hits + each.second.misses, each.second.bytes);
-  });
+  std::vector<Sum> sorted = std::move(sums).busiest_first();
+  const size_t count = sorted.size();
+  sum_the_idlest(sorted, most);
   Json rows = Json::array();
-  for (const auto& [of, sum] : sorted) rows.push_back(row_of(of.first, of.second, sum));
+  for (const Sum& sum : sorted) rows.push_back(row_of(sum));
   Json unanswered = Json::array();
   for (const control::HostSummary& host : status.hosts) {
     if (!answers.failures.contains(host.head)) continue;
@@ -123,6 +162,7 @@ Task<Json> list_namespaces(std::shared_ptr<control::PoolView> view, control::Sum
   }
   Json listing = Json::object();
   listing["namespaces"] = std::move(rows);
+  listing["count"] = count;
   listing["unanswered"] = std::move(unanswered);
   co_return listing;
 }
@@ -138,9 +178,9 @@ Task<std::shared_ptr<const Json>> NamespacePoll::latest(std::shared_ptr<control:
 }
 
 Task<> NamespacePoll::ask(std::shared_ptr<control::PoolView> view, control::Summary status) {
-  Task<Json> listing = list_namespaces(view, status);
+  Task<Json> listing = list_namespaces(view, status, kMostPolled);
   Json whole = co_await listing;
-  const auto rows = static_cast<int64_t>(whole["namespaces"].size() * status.hosts.size());
+  const auto rows = whole["count"].get<int64_t>() * std::ssize(status.hosts);
   due_ = view->pool.runtime().now() + std::max(TotalsPoll::interval(status.hosts.size()), rows * kRestPerRow);
   latest_ = std::make_shared<const Json>(std::move(whole));
 }

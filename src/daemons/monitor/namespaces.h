@@ -6,18 +6,22 @@
 
 namespace tenure::monitor {
 
+inline constexpr const char* kSenseless = "its agent is too old, or makes no sense";
+
 struct HostAnswers {
   std::map<Head, nlohmann::json> given;
   std::map<Head, std::string> failures;
 };
 
-// Asks all hosts at once. An answer that lacks `field` is a failure.
+// Asks those hosts at once, each about its subject. An answer that lacks `field` is a failure.
 Task<HostAnswers> ask_hosts(std::shared_ptr<control::PoolView> view, control::Summary status,
-                            AgentTopic topic, const char* field, uint64_t subject = 0);
+                            AgentTopic topic, const char* field, std::map<Head, uint64_t> subjects);
 std::vector<DeviceIndex> devices_of(Head head, const control::Summary& status);  // where it is live
 
-// As `tenure namespace list --json` gives them, busiest first.
-Task<nlohmann::json> list_namespaces(std::shared_ptr<control::PoolView> view, control::Summary status);
+// As `tenure namespace list --json` gives them, busiest first. After the `most`, those without rules are
+// summed.
+Task<nlohmann::json> list_namespaces(std::shared_ptr<control::PoolView> view, control::Summary status,
+                                     size_t most = SIZE_MAX);
 
 class NamespacePoll {
  public:

@@ -140,7 +140,7 @@ Json busiest_of(const Json& listing) {
   const Json& all = listing["namespaces"];
   return {
       {"busiest", Json(all.begin(), all.begin() + std::min<ptrdiff_t>(std::ssize(all), kNamespacesOnPage))},
-      {"count", all.size()},
+      {"count", listing.value("count", all.size())},
       {"unanswered", listing["unanswered"]}};
 }
 

@@ -4,6 +4,7 @@
 
 #include "control/pool/within.h"
 #include "core/config/keeper_file.h"
+#include "tenure/cache.h"
 
 namespace tenure::cli {
 namespace {
@@ -30,6 +31,12 @@ std::set<Head> heads_with_keepers(const control::PoolStatus& status, const std::
 }
 
 }  // namespace
+
+void check_name(const std::string& name) {
+  if (name.size() <= kMaxCacheKeyBytes) return;
+  throw std::invalid_argument(
+      fmt::format("a namespace's name has at most {} bytes, not {}", kMaxCacheKeyBytes, name.size()));
+}
 
 Reply await_reply(Console& console, Future<Reply> reply, Duration timeout) {
   return console.loop.run(control::within(console.loop, timeout, arrival_of(std::move(reply))))

@@ -7,6 +7,9 @@
 
 namespace tenure::cli {
 
+// Throws std::invalid_argument. The empty name is that of a cache which gives none.
+void check_name(const std::string& name);
+
 // kBroken if it has not come by then.
 Reply await_reply(Console& console, Future<Reply> reply, Duration timeout);
 

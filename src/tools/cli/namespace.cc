@@ -3,7 +3,7 @@
 
 #include "client/cache/names.h"
 #include "daemons/monitor/namespaces.h"
-#include "tools/cli/change.h"
+#include "tools/cli/keepers.h"
 
 namespace tenure::cli {
 namespace {
@@ -41,7 +41,8 @@ int list(const Common& common) {
     text += fmt::format(kRow, printable(row["values"]), size(row["bytes"]), time(row["coldest_s"]),
                         printable(row["hits"]), printable(row["misses"]), printable(row["evictions"]),
                         size(row["limit"]), size(row["floor"]), time(row["max_age_s"]),
-                        row["shared"] ? "shared" : "private", printable(row["name"]));
+                        row["shared"] ? "shared" : "private",
+                        printable(row["name"] == "" ? "(the empty name)" : row["name"]));
   }
   for (const Json& host : listing["unanswered"]) {
     text += fmt::format("{} did not answer, and is left out: {}.\n", printable(host["host"]),
@@ -52,46 +53,93 @@ int list(const Common& common) {
   return 0;
 }
 
+// One pass over the hosts that may have shared values.
+class ClearingRound {
+ public:
+  ClearingRound(Console& console, const cache::SpaceIdentity& space, Duration timeout)
+      : console_(console), status_(summarize(console.config, console.status())) {
+    const std::optional<std::set<Head>> enrolled = heads_on_rolls(console, status_.pool, timeout);
+    std::map<Head, uint64_t> ids;
+    for (const control::HostSummary& host : status_.hosts) {
+      if (!enrolled || enrolled->contains(host.head)) ids[host.head] = raw(space.id);
+    }
+    // A question has no room for the tag. So each agent first says under which id it has which name's values.
+    const monitor::HostAnswers first = ask(AgentTopic::kClearUntold, ids);
+    for (const auto& [head, why] : first.failures) {
+      if (why != monitor::kSenseless) ids.erase(head);  // one of 0.6.0 goes by the id alone
+    }
+    for (const auto& [head, answer] : first.given) {
+      ids.erase(head);
+      for (const Json& owner : answer.value("owners", Json::array())) {
+        if (owner.at(0) == space.tag) ids[head] = owner.at(1);
+      }
+    }
+    for (const auto& [head, id] : ids) {
+      if (!first.given.contains(head)) failures_.erase(head);
+    }
+    ask(AgentTopic::kClear, ids);
+  }
+
+  // A line for each host that may have some left.
+  std::string obstacles() const {
+    std::string lines;
+    for (const control::HostSummary& host : status_.hosts) {
+      const bool has_no_blocks =
+          status_.pool.unreached.empty() && monitor::devices_of(host.head, status_).empty();
+      if (failures_.contains(host.head) && !has_no_blocks)
+        lines += fmt::format("\n  {}: {}", host.label(), printable(failures_.at(host.head)));
+    }
+    return lines;
+  }
+
+  uint64_t erased = 0;
+  bool has_more = false;          // some agent has stopped for time
+  std::map<Head, Json> arrivals;  // before anything was erased
+
+ private:
+  monitor::HostAnswers ask(AgentTopic topic, const std::map<Head, uint64_t>& ids) {
+    monitor::HostAnswers answers =
+        console_.loop.run(monitor::ask_hosts(view_of(console_), status_, topic, "arrivals", ids));
+    failures_.insert(answers.failures.begin(), answers.failures.end());
+    for (const auto& [head, answer] : answers.given) {
+      arrivals.emplace(head, answer["arrivals"]);
+      erased += answer.value("erased", uint64_t{0});
+      has_more |= answer.contains("has_more");
+      if (answer["arrivals"].is_null()) failures_[head] = "values are on their way to or from it";
+    }
+    return answers;
+  }
+
+  Console& console_;
+  const control::Summary status_;
+  std::map<Head, std::string> failures_;
+};
+
 // Two rounds that find the same hosts with the same arrivals show that no value has passed from a host that
 // was not done to one that was, as in cache::clear_others.
-uint64_t clear_everywhere(Console& console, cache::NamespaceId space, Duration timeout) {
-  const Instant end = console.loop.now() + timeout;
+uint64_t clear_everywhere(Console& console, const cache::SpaceIdentity& space, Duration timeout) {
   uint64_t erased = 0;
-  for (std::optional<Json> last;;) {
-    const control::Summary status = summarize(console.config, console.status());
-    monitor::HostAnswers answers = console.loop.run(
-        monitor::ask_hosts(view_of(console), status, AgentTopic::kClear, "arrivals", raw(space)));
-    Json arrivals = Json::array();
-    for (const auto& [head, answer] : answers.given) {
-      arrivals.push_back({head, answer["arrivals"]});
-      erased += answer.value("erased", uint64_t{0});
-      if (answer["arrivals"].is_null()) answers.failures[head] = "values are on their way to or from it";
-    }
-    std::string obstacles;
-    for (const control::HostSummary& host : status.hosts) {
-      const bool has_no_blocks =
-          status.pool.unreached.empty() && monitor::devices_of(host.head, status).empty();
-      if (answers.failures.contains(host.head) && !has_no_blocks)
-        obstacles += fmt::format("\n  {}: {}", host.label(), printable(answers.failures[host.head]));
-    }
-    if (obstacles.empty() && last == arrivals) return erased;
-    if (console.loop.now() >= end && (last || !obstacles.empty())) {
+  Instant end = console.loop.now() + timeout;
+  for (std::optional<std::map<Head, Json>> last;;) {
+    const ClearingRound round(console, space, timeout);
+    erased += round.erased;
+    const std::string obstacles = round.obstacles();
+    if (obstacles.empty() && last == round.arrivals) return erased;
+    if (round.has_more) end = console.loop.now() + timeout;
+    if (!round.has_more && console.loop.now() >= end && (last || !obstacles.empty())) {
       throw std::runtime_error("some values may be left, so run it again once these hosts are ready:" +
                                (obstacles.empty() ? " values keep passing between them" : obstacles));
     }
-    last = obstacles.empty() ? std::optional(arrivals) : std::nullopt;
-    if (!last) std::this_thread::sleep_for(200ms);
+    last = obstacles.empty() ? std::optional(round.arrivals) : std::nullopt;
+    if (!last && !round.has_more) std::this_thread::sleep_for(200ms);
   }
 }
 
 int clear(const Common& common, const Flags& flags) {
   const std::string name = flags.name.value_or("");
-  if (name.empty() || name.size() > kMaxCacheKeyBytes) {
-    throw std::invalid_argument(
-        fmt::format("a namespace's name has 1 to {} bytes, not {}", kMaxCacheKeyBytes, name.size()));
-  }
+  check_name(name);
   Console console(common);
-  const uint64_t erased = clear_everywhere(console, cache::shared_id_of(name), flags.timeout);
+  const uint64_t erased = clear_everywhere(console, cache::identity_of(name), flags.timeout);
   std::string text =
       fmt::format("Cleared {} values of the shared namespace \"{}\".", erased, printable(name));
   if (erased == 0)
