@@ -54,8 +54,8 @@ def test_a_clear_takes_one_shared_namespace_from_every_host(configure, open_cach
     caches = [open_cache(cluster, head, WAITS_FOR_HOLDERS, namespace="chat", shared=True) for head in (0, 1)]
     others = [open_cache(cluster, namespace="chat"), open_cache(cluster, 0, WAITS_FOR_HOLDERS, shared=True)]
     assert all(cache.set(key, b"x") for cache, key in zip(caches + others, "abaa", strict=True))
-    for name in ("", "n" * 1025):
-        refusal = cluster.tenure("namespace", "clear", name, check=False)
+    for name in ((), ("n" * 1025,)):
+        refusal = cluster.tenure("namespace", "clear", *name, check=False)
         assert refusal.returncode == 2 and "name" in refusal.stderr
     assert cluster.json("namespace", "clear", "chat", "--timeout", "60s")["values"] == 2
     assert [cache.get_many([*"ab"]) for cache in caches] == [[None, None]] * 2
