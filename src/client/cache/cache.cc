@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "client/cache/call.h"
 #include "client/cache/host_socket.h"
 #include "client/cache/reading.h"
@@ -62,13 +64,9 @@ size_t leading(std::span<Item> items, bool Item::*outcome) {
   return std::ranges::find(items, false, outcome) - items.begin();
 }
 
-// Moves the pages last to first, and then uses those before them, so that none is colder than a later one.
-template <typename Item, typename Move>
-void tail_first(Cache& cache, std::span<Item> pages, std::span<const std::string_view> before, Move move) {
-  std::ranges::reverse(pages);
-  const absl::Cleanup restore = [pages] { std::ranges::reverse(pages); };
-  move();
-  if (!before.empty()) cache.touch_many(std::vector(before.rbegin(), before.rend()));
+// From last to first, so that none is colder than a later one.
+void use_pages(Cache& cache, std::span<const std::string_view> keys) {
+  if (!keys.empty()) cache.touch_many(std::vector(keys.rbegin(), keys.rend()));
 }
 
 // One process's part in a Cache. A forked child needs one of its own.
@@ -133,6 +131,34 @@ struct Cache::Parts {
     return sizes;
   }
 
+  void set(std::span<CacheSet> items, cache::Placing placing) {
+    CacheGroup& group = placing.group;
+    if (group.name.empty() && (items.size() > 1 || (items.size() == 1 && !group.after.empty())))
+      group.name = items.back().key;
+    cache::Call::run(options, [&] {
+      cache::HostAccess& own = host();
+      own.announce_sets(options);
+      if (shared) {
+        shared->set(own, items, placing);
+      } else {
+        cache::set_values(own, options, cache::KeyNames(options), items, placing);
+      }
+      own.count_sets(options, items);
+      if (placing.prompt != nullptr) use_those_that_stand(own.view().index.get(), items);
+    });
+  }
+
+  // From last to first. Other sets, or a request for blocks, may have evicted some by now.
+  void use_those_that_stand(const cache::Index* index, std::span<CacheSet> pages) const {
+    const cache::KeyNames names(options);
+    for (CacheSet& page : std::views::reverse(pages)) {
+      if (!page.stored || index == nullptr) continue;
+      const auto location = index->find(names.in(*index, page.key), Duration::max());
+      if (location) index->touch(location->entry);
+      page.stored = location.has_value();
+    }
+  }
+
   const CacheOptions options;
   const cluster::AgentSocket socket;
   const std::unique_ptr<cache::SharedSpace> shared =
@@ -161,18 +187,7 @@ void Cache::set_many(std::span<CacheSet> items) { set_many(items, {}); }
 
 void Cache::set_many(std::span<CacheSet> items, CacheGroup group) {
   for (const CacheSet& item : items) check_key(item.key);
-  if (group.name.empty() && (items.size() > 1 || (items.size() == 1 && !group.after.empty())))
-    group.name = items.back().key;
-  cache::Call::run(parts_->options, [&] {
-    cache::HostAccess& host = parts_->host();
-    host.announce_sets(parts_->options);
-    if (parts_->shared) {
-      parts_->shared->set(host, items, group);
-    } else {
-      cache::set_values(host, parts_->options, cache::KeyNames(parts_->options), items, group);
-    }
-    host.count_sets(parts_->options, items);
-  });
+  parts_->set(items, {group});
 }
 
 void Cache::get_many(std::span<CacheGet> items) {
@@ -191,15 +206,22 @@ size_t Cache::set_prefix(std::span<CacheSet> pages, std::span<const std::string_
                          std::optional<CacheGroup> group) {
   for (const CacheSet& page : pages) check_key(page.key);
   const CacheGroup own{pages.empty() ? "" : pages.back().key, before.empty() ? "" : before.back()};
-  tail_first(*this, std::span<CacheSet>(), before, [] {});  // or the tail's room might come from the head
-  tail_first(*this, pages, before, [&] { set_many(pages, group.value_or(own)); });
+  cache::Prompt prompt;
+  use_pages(*this, before);  // so that they are spared too
+  parts_->set(pages, {group.value_or(own), &prompt});
+  use_pages(*this, before);
   return leading(pages, &CacheSet::stored);
 }
 
 size_t Cache::get_prefix_into(std::span<CacheGet> pages, std::span<const std::string_view> before) {
   std::ranges::for_each(before, check_key);
   for (CacheGet& page : pages) page.exact = true;
-  tail_first(*this, pages, before, [&] { get_many(pages); });
+  {
+    std::ranges::reverse(pages);
+    const absl::Cleanup restore = [pages] { std::ranges::reverse(pages); };
+    get_many(pages);
+  }
+  use_pages(*this, before);
   return leading(pages, &CacheGet::loaded);
 }
 

@@ -158,9 +158,9 @@ void IndexEditor::remove_owner(EntryId id) {
   index_.entry(id).hash[1] = 0;
 }
 
-bool IndexEditor::is_newest(EntryRef ref) const {
+EntryRef IndexEditor::newest_like(EntryRef ref) const {
   const Index::SeenEntries found = index_.walk(index_.name_in(ref.id()));
-  return !found.empty() && found.front().ref == ref;
+  return found.empty() ? EntryRef() : found.front().ref;
 }
 
 bool IndexEditor::revoke(EntryRef ref) {

@@ -22,7 +22,7 @@ class IndexEditor {
   void remove_owner(EntryId id);
   // Gives every value a checksum, if an earlier release left the index.
   void seal_once();
-  bool is_newest(EntryRef ref) const;  // of its key's entries
+  EntryRef newest_like(EntryRef ref) const;  // of its key's entries
   // Makes a reservation's writer fail. False if the writer has finished.
   bool revoke(EntryRef ref);
   // Unlinks the entry, and makes its readers fail. Its bytes may be reused afterwards.

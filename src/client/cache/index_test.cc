@@ -58,7 +58,7 @@ TEST(Index, AnEarlierValueStaysGoneIfItsReplacerDiedHalfWay) {
   cache.index->entry(reserved.id()).state &= ~state::kWriting;  // only the first steps of finish()
   cache.store->abandon(reserved, Store::Stores::kMayLand);
   ASSERT_EQ(cache.find("k")->size, 2);
-  cache.store->evict_blocks({{cache.index->entry(reserved.id()).piece.load().block()}});
+  cache.store->lose({{cache.index->entry(reserved.id()).piece.load().block()}});
   EXPECT_FALSE(cache.find("k"));
 }
 

@@ -22,7 +22,7 @@ void adopt(const Manifest& manifest) {
       return raw(place) < ids.size() ? std::optional(ids[raw(place)]) : std::nullopt;
     });
   }
-  heir.store->evict_blocks(ids);
+  heir.store->lose(ids);
   heir.store->tend();
   insist(heir.find("private") && heir.store->values() == 1 && heir.store->block_count() == 1);
 }

@@ -82,9 +82,8 @@ bool Packer::step() {
     store_.forgive(Debt::To::kShare, library::GrantReader::balance(worker_).excess);
   const uint64_t evicted = store_.evictions().for_room();
   store_.choose_blocks();
-  std::vector<Era> enrolled = lender_.confinement();
-  if (enrolled.empty()) enrolled = lender_.standing().enrolled;
-  Store::Packing packing = store_.begin_packing(step_bytes_, enrolled);
+  const Standing standing = lender_.standing();
+  Store::Packing packing = store_.begin_packing(step_bytes_, {standing.enrolled, standing.refusing});
   if (store_.evictions().for_room() != evicted) reporter_.flush();
   store_.release_empty_blocks(false);
   if (packing.empty()) return true;

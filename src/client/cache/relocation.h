@@ -66,6 +66,7 @@ class Relocation {
   std::optional<Excess> excess_;
   Instant made_way_at_{};
   Instant try_again_at_{};
+  bool makes_way_ = false;  // its debt is for a quota, and so does not follow the share
   bool states_demand_ = false;
 };
 
