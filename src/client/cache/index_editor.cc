@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <bit>
+
+#include "core/protocol/fair_records.h"
 
 namespace tenure::cache {
 namespace {
@@ -56,7 +59,10 @@ std::optional<LinkId> IndexEditor::add_link(ValuePiece piece, LinkId next) {
   IndexHeader& header = index_.header();
   LinkId id = header.unused_links;
   expect_sound(raw(id) <= header.links_used);
-  if (id != LinkId{}) header.unused_links = index_.link(id).next;
+  if (id != LinkId{}) {
+    header.unused_links = index_.link(id).next;
+    --unused_.links;
+  }
   while (id == LinkId{}) {
     if (!has_room(index_.file_.links, header.links_used)) return std::nullopt;
     id = LinkId{header.links_used++};
@@ -70,6 +76,7 @@ void IndexEditor::remove_links(LinkId first) {
   uint32_t left = std::min(index_.header().links_used.load(), kMaxLinks);
   for (LinkId id = first; id != LinkId{};) {
     expect_sound(left-- > 0);
+    ++unused_.links;
     id = index_.link(id).next.exchange(std::exchange(index_.header().unused_links, id));
   }
 }
@@ -82,6 +89,7 @@ bool IndexEditor::find_unused_entry() {
         !has_room(index_.file_.links, header.entries_used))
       return false;
     header.unused_entries = EntryId{header.entries_used++};
+    unused_.entries = 1;
   }
   return true;
 }
@@ -119,6 +127,7 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   IndexEntry& entry = index_.entry(id);
   expect_sound(raw(id) < index_.entries_used() && (entry.state & (state::kReader - 1)) == 0);
   header.unused_entries = entry.next;
+  --unused_.entries;
   entry.hash[0] = name.hash[0];
   entry.hash[1] = name.hash[1];
   entry.space = name.space;
@@ -163,6 +172,34 @@ EntryRef IndexEditor::newest_like(EntryRef ref) const {
   return found.empty() ? EntryRef() : found.front().ref;
 }
 
+bool IndexEditor::is_being_set(const HashedKey& name, EntryRef own) const {
+  return std::ranges::any_of(index_.walk(name), [&](const Index::SeenEntry& seen) {
+    const uint64_t word = index_.entry(seen.ref.id()).state;
+    return seen.ref != own && (word & state::kValid) != 0 && (word & state::kWriting) != 0;
+  });
+}
+
+uint64_t IndexEditor::spare_links() {
+  const IndexHeader& header = index_.header();
+  if (!unused_.are_counted) {
+    unused_ = {.are_counted = true};
+    for (EntryId id = header.unused_entries; id != EntryId{}; id = index_.entry(id).next)
+      expect_sound(++unused_.entries <= kMaxEntries);
+    for (LinkId id = header.unused_links; id != LinkId{}; id = index_.link(id).next)
+      expect_sound(++unused_.links <= kMaxLinks);
+  }
+  struct statvfs folder {};
+  const bool has_limit = fstatvfs(index_.descriptor_.get(), &folder) == 0 && folder.f_blocks > 0;
+  const uint64_t values =
+      has_limit ? folder.f_bavail * folder.f_frsize / (sizeof(IndexEntry) + 2 * sizeof(PieceLink)) : kMaxEntries;
+  // Each table has memory up to the end of its step.
+  const auto growth = [steps = values / kStep](uint64_t used, uint64_t most, uint64_t for_each_value) {
+    return beyond(std::min(((used + kStep - 1) / kStep + steps * for_each_value) * kStep, most), used);
+  };
+  return std::min(2 * (unused_.entries + growth(header.entries_used, kMaxEntries, 1)),
+                  unused_.links + growth(header.links_used, kMaxLinks, 2));
+}
+
 bool IndexEditor::revoke(EntryRef ref) {
   std::atomic<uint64_t>& shared = index_.entry(ref.id()).state;
   for (uint64_t word = shared; (word & state::kWriting) != 0;) {
@@ -183,6 +220,7 @@ void IndexEditor::remove(EntryId id) {
   ++index_.removals_of(name);
   remove_links(entry.more);
   entry.next = std::exchange(index_.header().unused_entries, id);
+  ++unused_.entries;
 }
 
 std::optional<BlockId> IndexEditor::add_block() {

@@ -23,6 +23,10 @@ class IndexEditor {
   // Gives every value a checksum, if an earlier release left the index.
   void seal_once();
   EntryRef newest_like(EntryRef ref) const;  // of its key's entries
+  // Whether a writer other than that of `own` has yet to finish a value of that key.
+  bool is_being_set(const HashedKey& name, EntryRef own) const;
+  // About how many more links shared values could take, each with an entry for every two.
+  uint64_t spare_links();
   // Makes a reservation's writer fail. False if the writer has finished.
   bool revoke(EntryRef ref);
   // Unlinks the entry, and makes its readers fail. Its bytes may be reused afterwards.
@@ -54,6 +58,12 @@ class IndexEditor {
   void remove_links(LinkId first);
 
   const Index& index_;
+  // The lengths of the two lists of unused places, once somebody has asked.
+  struct Unused {
+    int64_t entries = 0;
+    int64_t links = 0;
+    bool are_counted = false;
+  } unused_;
   int64_t allocated_ = 0;  // of the file, at the last trim
   mutable bool has_warned_ = false;
 };

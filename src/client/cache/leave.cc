@@ -1,6 +1,7 @@
 #include "client/cache/leave.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include "client/cache/host_socket.h"
 #include "client/cache/index.h"
@@ -43,8 +44,10 @@ Leaving leave(const cluster::AgentSocket& socket, Duration within) {
   std::optional<uint32_t> earlier;
   if (const auto index = open_index(); index && !exists(mark) && !index->header().drains.is_leaving())
     earlier = index->header().drains.host_drains;
+  if (!is_a_users_file(agent_socket, mark)) remove(mark);
   create_shared(agent_socket, mark);
-  open_file(mark, O_RDONLY | O_CREAT | O_NOFOLLOW);
+  const Fd file = open_file(mark, O_RDWR | O_CREAT | O_NOFOLLOW);
+  std::ignore = pwrite(file.get(), &within, sizeof within, 0);  // a full folder must not stop it
 
   Leaving outcome;
   poll_until(within, kLookAgain, [&] {
@@ -58,13 +61,20 @@ Leaving leave(const cluster::AgentSocket& socket, Duration within) {
       if (report.host_drains != earlier && report.host_drains > 0) outcome.report = report;
       if (outcome.report && !report.is_leaving() && stats.values == 0) return true;
       outcome.obstacle = outcome.report ? "it waits for a device, another member's keeper or a writer"
-                                        : "its keeper has not begun to leave. One of 0.5.1 never does";
+                                        : "its keeper has not begun to leave";
     } catch (const std::runtime_error& error) {
       outcome.obstacle = error.what();  // the keeper may be restarting
     }
     return false;
   });
   return outcome;
+}
+
+Duration time_in_mark(const std::filesystem::path& mark) {
+  const Fd file(open(mark.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  Duration within{};
+  if (!file || pread(file.get(), &within, sizeof within, 0) != sizeof within) return kUsualTimeToLeave;
+  return std::clamp<Duration>(within, 0s, 24h * 365);
 }
 
 bool stay(const cluster::AgentSocket& socket) {

@@ -10,6 +10,8 @@
 
 namespace tenure::cache {
 
+inline constexpr Duration kUsualTimeToLeave = 30s;
+
 struct Leaving {
   std::optional<DrainReport> report;  // nothing if the host has no cache, or its keeper has not begun
   std::string obstacle;               // empty once the cache holds nothing, and has counted its values
@@ -17,6 +19,8 @@ struct Leaving {
 
 // Makes the mark, and waits for at most `within`. The keeper goes on leaving afterwards.
 Leaving leave(const cluster::AgentSocket& socket, Duration within);
+// The `within` of the last call that made the mark.
+Duration time_in_mark(const std::filesystem::path& mark);
 // Removes the mark. False if there was none.
 bool stay(const cluster::AgentSocket& socket);
 // The keeper ends within a second, and leaves nothing to a next one, for which it would wait for its devices.

@@ -19,6 +19,18 @@ void share_like(const std::filesystem::path& agent_socket, const std::filesystem
   std::ignore = chown(path.c_str(), agent.st_uid, -1);
 }
 
+bool is_a_users_file(const std::filesystem::path& agent_socket, const std::filesystem::path& path) {
+  struct stat file {};
+  if (lstat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return false;
+  struct stat folder {};
+  if (stat(absolute(path).parent_path().c_str(), &folder) == 0 && (folder.st_mode & S_ISVTX) == 0) return true;
+  if (file.st_uid == 0 || file.st_uid == geteuid()) return true;
+  struct stat agent {};
+  if (stat(agent_socket.c_str(), &agent) != 0) return false;
+  return file.st_uid == agent.st_uid || (agent.st_mode & S_IWOTH) != 0 ||
+         ((agent.st_mode & S_IWGRP) != 0 && file.st_gid == agent.st_gid);
+}
+
 void create_shared(const std::filesystem::path& agent_socket, const std::filesystem::path& path) try {
   const Fd file = open_file(absolute(path).parent_path(), O_WRONLY | O_TMPFILE);
   const std::string unnamed = "/proc/self/fd/" + std::to_string(file.get());

@@ -16,7 +16,7 @@ struct Flags {
   std::optional<std::string> host;
   std::string socket;
   bool on_demand = false;
-  Duration within = 30s;
+  Duration within = cache::kUsualTimeToLeave;
   bool stops = false;
 };
 

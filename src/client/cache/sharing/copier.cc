@@ -51,16 +51,18 @@ void fetch_copies(Worker& worker, Switchboard& board, Head giver, Era via, std::
                   const std::stop_token& stop) try {
   const Interrupted interrupted = [stop] { return stop.stop_requested(); };
   const Switchboard::Borrowed lines = copies.empty() ? nullptr : board.borrow(worker, interrupted);
-  for (Bytes buffer; lines && !copies.empty();) {
+  // Not filled, so a false size takes no memory. A batch takes a few round trips, however many values it has.
+  std::unique_ptr<std::byte[]> buffer;
+  for (uint64_t room = 0; lines && !copies.empty();) {
     size_t count = 0;
     uint64_t bytes = 0;
-    while (count < std::min(copies.size(), kMostAsked) && bytes < kBytesAtOnce)
+    while (count < copies.size() && bytes < kBytesAtOnce)
       bytes += copies[count++].room.size;
-    buffer.resize(std::max(buffer.size(), bytes));
+    if (!buffer || bytes > room) buffer = std::make_unique_for_overwrite<std::byte[]>(room = bytes);
     lines->begin({kPatience, kTimeout, interrupted});
     const std::map<Era, size_t> prompt = lines->standing().prompt;
     if (!prompt.contains(via) ||
-        !fetch_some(*lines, board, giver, prompt.at(via), copies.first(count), buffer))
+        !fetch_some(*lines, board, giver, prompt.at(via), copies.first(count), {buffer.get(), bytes}))
       return;
     copies = copies.subspan(count);
   }

@@ -1,10 +1,12 @@
 #include "client/cache/sharing/giver.h"
 
-#include <fcntl.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
+
+#include "client/cache/sharing/offer_search.h"
+#include "client/library/grant_reader.h"
 
 namespace tenure::cache {
 namespace {
@@ -17,57 +19,108 @@ constexpr int kRoundsOfAnAbsentHeir = 10s / kRound;
 
 }  // namespace
 
-Giver::Giver(std::filesystem::path transit_file, const Parcel::Parts& parts, Lender& lender)
-    : transit_file_(std::move(transit_file)), parts_(parts), lender_(lender) {
-  const bool lingers = exists(transit_file_);
+Giver::Giver(const std::filesystem::path& agent_socket, const Parcel::Parts& parts, Lender& lender)
+    : transit_file_(agent_socket, "giving"),
+      parcels_file_(agent_socket, "parcels"),
+      parts_(parts),
+      lender_(lender) {
+  resume_parcels();
+  const bool lingers = transit_file_.read() || !parcels_.empty();
   parts_.index.header().bequeaths = lingers ? 1 : 0;
   if (lingers) doubts_until_ = Instant::clock::now() + kTransitLingers;
 }
 
+// Only the offers of blocks with shared values keep a host on the roll between two keepers.
+void Giver::resume_parcels() {
+  const Bytes file = parcels_file_.read().value_or(Bytes());
+  parcels_file_.remove();
+  for (ByteView left = file; left.size() >= sizeof(Parcel::Saved);) {
+    const auto saved = read_as<Parcel::Saved>(left);
+    left = left.subspan(sizeof saved);
+    if (saved.manifest_bytes > left.size() || raw(std::max(saved.heir, saved.first_heir)) >= kMaxHeads) break;
+    parcels_.emplace_back(parts_, saved, copy_of(left.first(saved.manifest_bytes)),
+                          parts_.store.has_shared_values());
+    left = left.subspan(saved.manifest_bytes);
+    began_at_ = Instant::clock::now();
+  }
+}
+
+void Giver::expect_successor() {
+  has_successor_ = true;
+  for (Parcel& parcel : parcels_) parcel.expect_successor();
+}
+
+bool Giver::suspend() {
+  Bytes file;
+  for (Parcel& parcel : parcels_) {
+    parcel.halt();
+    if (!has_successor_ || parcel.is_of_copies() || parcel.stage() != Stage::kGiven) continue;
+    append(file, parcel.save());
+  }
+  const bool leaves_some = !file.empty() && parcels_file_.write(file);
+  if (!file.empty()) doubt_deletes();
+  std::erase_if(parcels_, [&](Parcel& parcel) {
+    if (!leaves_some || parcel.is_of_copies() || parcel.stage() != Stage::kGiven) return false;
+    saved_values_ += parcel.carried();
+    return true;
+  });
+  for (Parcel& parcel : parcels_) parcel.abandon();
+  step();
+  return leaves_some;
+}
+
+uint32_t Giver::carried() const {
+  uint32_t values = saved_values_;
+  for (const Parcel& parcel : parcels_) values += parcel.carried();
+  return values;
+}
+
+bool Giver::is_packing() const {
+  return std::ranges::any_of(parcels_, [](const Parcel& parcel) { return parcel.stage() < Stage::kGiven; });
+}
+
 void Giver::doubt_deletes() {
   doubts_until_ = Instant::clock::now() + kTransitLingers;
-  if (parts_.index.header().bequeaths.exchange(1) != 0) return;
-  const Fd file(open(transit_file_.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (!file && errno != EACCES)
-    spdlog::warn("cannot make {}: {}", transit_file_.string(), std::generic_category().message(errno));
+  if (parts_.index.header().bequeaths.exchange(1) == 0) transit_file_.write({});
 }
 
-void Giver::find_ways() {
-  const std::map<Era, size_t> prompt = lender_.standing().prompt;
-  ways_.assign(std::min(parts_.index.header().blocks_used, kMaxCacheBlocks), 0);
-  for (BlockId id{}; raw(id) < ways_.size(); id = id + 1) {
-    const auto way = prompt.find(parts_.store.era_of(id));
-    if (way != prompt.end() && parts_.store.is_held(id) && !parts_.store.has_writers(id))
-      ways_[raw(id)] = uint64_t{1} << way->second;
-  }
-  for (const Parcel& parcel : parcels_) {
-    for (const BlockId id : parcel.blocks() | std::views::keys) ways_.at(raw(id)) = 0;
-  }
-  some_lots_wait_ = some_are_shut_off_ = false;
-}
-
-// REQUIRES: the whole lots are asked for first.
-const std::vector<Lot>& Giver::lots(BlockCount most) {
-  if (lots_.empty()) find_ways();
-  ways_.resize(std::min(parts_.index.header().blocks_used, kMaxCacheBlocks));  // a parcel may have come
-  const auto [found, is_new] = lots_.try_emplace(most);
-  if (!is_new) return found->second;
-  const std::vector<Era> refusing = lender_.standing().refusing;
-  for (Lot& lot : divide(parts_.index, most)) {
-    const auto waits = std::ranges::find(lot.blocks, 0U, [this](BlockId id) { return ways_.at(raw(id)); });
-    if (waits == lot.blocks.end()) {
-      for (const BlockId id : lot.blocks) lot.devices |= ways_[raw(id)];
-      found->second.push_back(std::move(lot));
-    } else if (most == kMaxCacheBlocks) {
-      (std::ranges::count(refusing, parts_.store.era_of(*waits)) > 0 ? some_are_shut_off_ : some_lots_wait_) =
-          true;
-      for (const BlockId id : lot.blocks) ways_[raw(id)] = 0;
+bool Giver::take_stock(Haste haste) {
+  Standing standing = lender_.standing();
+  const Premises premises{std::move(standing.prompt), std::move(standing.refusing),
+                          parts_.index.header().inheritances, haste == Haste::kLastCall};
+  if (stock_ && premises == premises_) return false;
+  premises_ = premises;
+  stock_is_old_ = stock_awaits_writers_ = false;
+  std::vector<Stock::Way> ways(std::min(parts_.index.header().blocks_used, kMaxCacheBlocks));
+  for (BlockId id{}; raw(id) < ways.size(); id = id + 1) {
+    if (!parts_.store.is_held(id)) continue;
+    const Era era = parts_.store.era_of(id);
+    if (!premises.prompt.contains(era)) {
+      ways[raw(id)].is_forsaken = premises.forsakes || std::ranges::count(premises.refusing, era) > 0;
+    } else if (parts_.store.has_writers(id)) {
+      stock_awaits_writers_ = true;
+    } else {
+      ways[raw(id)].device = uint64_t{1} << premises.prompt.at(era);
     }
   }
-  return found->second;
+  for (const Parcel& parcel : parcels_) {
+    for (const BlockId id : parcel.blocks() | std::views::keys) ways.at(raw(id)).device = 0;
+  }
+  stock_.emplace(parts_.index, std::move(ways));
+  return true;
 }
 
-Giver::Outlook Giver::give_more(bool has_deadline) {
+// False if the stock is out of date.
+bool Giver::send(Bids::Choice choice, Haste haste) {
+  const auto is_held = [this](BlockId id) { return parts_.store.is_held(id); };
+  std::ranges::sort(choice.lot.blocks);
+  if (!std::ranges::all_of(choice.lot.blocks, is_held)) return false;
+  const bool forsakes = !choice.is_cut && (haste == Haste::kLastCall || !premises_.refusing.empty());
+  parcels_.emplace_back(parts_, std::move(choice), forsakes);
+  return true;
+}
+
+Giver::Outlook Giver::give_more(Haste haste) {
   const auto is_open = [](const auto& share) {
     return !share.second.is_confirmed && share.second.unanswered <= kRoundsOfAShare;
   };
@@ -80,27 +133,30 @@ Giver::Outlook Giver::give_more(bool has_deadline) {
     bids_.emplace(parts_.store.block_count(), randombytes_random());
     began_at_ = next_round_ = Instant::clock::now();
   }
-  bids_->set_hurry(has_deadline);
-  if (std::ranges::any_of(parcels_, [](const Parcel& parcel) { return parcel.rounds() <= kRoundsOfAParcel; }))
-    return Outlook::kOpen;
-  const bool lots_are_fresh = lots_.empty();
-  const auto values = [this](const Lot* cut) { return loose_values(parts_.index, ways_, cut); };
-  if (std::optional<Bids::Choice> choice = bids_->choose(std::bind_front(&Giver::lots, this), values)) {
-    // The lots may be of an earlier moment in this round.
-    const auto is_held = [this](BlockId id) { return parts_.store.is_held(id); };
-    std::ranges::sort(choice->lot.blocks);
-    if (std::ranges::all_of(choice->lot.blocks, is_held)) {
-      parcels_.emplace_back(parts_, std::move(*choice));
-    } else {
-      lots_.clear();
-    }
+  bids_->set_hurry(haste != Haste::kNone);
+  std::set<Head> engaged;
+  for (const Parcel& parcel : parcels_) {
+    if (parcel.rounds() > kRoundsOfAParcel) continue;
+    if (parcel.stage() == Stage::kProposed || parcel.is_of_copies() || parcel.choice().is_cut)
+      return Outlook::kOpen;
+    engaged.insert(parcel.choice().heir);
+  }
+  const bool is_fresh = take_stock(haste);
+  if (!stock_) return Outlook::kOpen;
+  for (const Parcel& parcel : parcels_) stock_->remove(parcel.ids());
+  if (std::optional<Bids::Choice> choice = bids_->choose(*stock_, engaged)) {
+    if (!send(std::move(*choice), haste)) stock_.reset();
     return Outlook::kOpen;
   }
-  const std::vector<Lot>& left = lots(kMaxCacheBlocks);
-  if (some_lots_wait_ || parts_.store.has_shared_writers() || bids_->has_hope(left)) return Outlook::kOpen;
-  const bool may_have_had_room = some_are_shut_off_ || bids_->has_lost_hope(left);
-  lots_.clear();
-  if (!lots_are_fresh) return Outlook::kOpen;
+  if (!engaged.empty()) return Outlook::kOpen;
+  const auto is_shut_off = [this](BlockId id) {
+    return std::ranges::count(premises_.refusing, parts_.store.era_of(id)) > 0;
+  };
+  const bool has_hope = !std::ranges::all_of(stock_->obstacles(), is_shut_off) || !parcels_.empty() ||
+                        parts_.store.has_shared_writers() || bids_->has_hope(stock_->lots());
+  const bool may_have_had_room = !stock_->obstacles().empty() || bids_->has_lost_hope(stock_->lots());
+  if (stock_is_old_ || (!has_hope && !is_fresh)) stock_.reset();
+  if (has_hope || !is_fresh) return Outlook::kOpen;
   return unless_shares_are_open(may_have_had_room ? Outlook::kOutOfReach : Outlook::kNoRoom);
 }
 
@@ -110,32 +166,38 @@ bool Giver::stop() {
   bids_.reset();
   for (Share& share : shares_ | std::views::values) count_displaced(share, share.displaced);
   shares_.clear();
-  lots_.clear();
+  stock_.reset();
   return std::ranges::all_of(parcels_, [](const Parcel& parcel) {
     return parcel.stage() >= Stage::kSealed && parcel.rounds() > kRoundsOfAParcel;
   });
 }
 
-void Giver::abandon() {
-  for (Parcel& parcel : parcels_) parcel.abandon();
-  step();
+// Or its device has been removed, or refuses this host's letters.
+bool Giver::is_fenced_in(Era era) {
+  library::GrantReader::update(parts_.worker, grant_);
+  const auto may_have_it = [era](const Ticket& device) {
+    return !device.removed && era_of(device).value_or(era) == era;
+  };
+  return std::ranges::none_of(grant_.devices, may_have_it) ||
+         std::ranges::count(lender_.standing().refusing, era) > 0;
 }
 
 void Giver::begin_round() {
   const Census census = parts_.mailroom.census();
   if (census.taken_at < began_at_) return;
   next_round_ = Instant::clock::now() + kRound;
-  lots_.clear();
+  stock_is_old_ = true;
+  if (stock_awaits_writers_) stock_.reset();
   const auto is_gone = [&census](Head head) {
     return census.is_whole && !(census.members.contains(head) && census.members.at(head).is_on_roll);
   };
-  const std::vector<Era> enrolled = lender_.standing().enrolled;
   for (Parcel& parcel : parcels_) {
-    parcel.begin_round();
-    const bool is_fenced = !enrolled.empty() && std::ranges::count(enrolled, parcel.via()) == 0;
-    if (parcel.stage() == Stage::kGiven &&
-        (is_fenced || (is_gone(parcel.choice().heir) && parcel.rounds() > kRoundsOfAnAbsentHeir)))
-      parcel.abandon();
+    const Head heir = parcel.choice().heir;
+    parcel.begin_round(bids_ && bids_->answers(heir));
+    // One that is between two keepers is in the census, though on no roll.
+    const bool has_no_heir =
+        census.is_whole && !census.members.contains(heir) && parcel.unanswered() > kRoundsOfAnAbsentHeir;
+    if (parcel.stage() == Stage::kGiven && (has_no_heir || is_fenced_in(parcel.via()))) parcel.abandon();
   }
   for (auto& [head, share] : shares_) ++share.unanswered;
   for (const Head head :
@@ -162,18 +224,30 @@ bool Giver::step() {
   }
   parcels_.remove_if([](const Parcel& parcel) { return parcel.stage() == Stage::kEnded; });
   if (parts_.index.header().bequeaths != 0 && Instant::clock::now() > doubts_until_) {
-    unlink(transit_file_.c_str());
+    transit_file_.remove();
     parts_.index.header().bequeaths = 0;
   }
   return !parcels_.empty();
 }
 
+// The stock stands if the blocks have all gone, or if it has never left them out.
+void Giver::restock_after(const Parcel& parcel) {
+  if (!stock_) return;
+  const std::vector<BlockId> ids = parcel.ids();
+  const Bids::Choice& choice = parcel.choice();
+  const bool is_received = parcel.outcome() == Parcel::Outcome::kReceived;
+  if (is_received && !choice.is_cut && ids == choice.lot.blocks) return stock_->remove(ids);
+  const bool is_idle = parcel.is_of_copies() || parcel.outcome() == Parcel::Outcome::kDeclined;
+  if (!is_idle || std::ranges::any_of(ids, [this](BlockId id) { return stock_->lacks(id); })) stock_.reset();
+}
+
 void Giver::settle(const Parcel& parcel) {
   using enum Parcel::Outcome;
   const Head heir = parcel.choice().heir;
-  if (parcel.outcome() != kDeclined) lots_.clear();
+  restock_after(parcel);
   if (bids_ && parcel.outcome() == kDeclined) bids_->note_decline(parcel.choice());
   if (bids_ && (parcel.outcome() == kFailed || parcel.outcome() == kLost)) bids_->note_failure(heir);
+  if (parcel.outcome() == kLost) tally_.out_of_reach += parcel.carried();
   if (parcel.outcome() != kReceived) return;
   doubt_deletes();
   const Parcel::Receipt& receipt = parcel.receipt();

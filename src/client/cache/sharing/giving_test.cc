@@ -53,11 +53,8 @@ struct Leaver : TestHolder {
   }
 
   std::optional<Bids::Choice> choose(Bids& bids) const {
-    std::vector<Lot> lots;
-    const std::vector<uint64_t> ways(index->header().blocks_used, 1);
-    return bids.choose(
-        [&](BlockCount most) -> auto& { return lots = divide(*index, most); },
-        [&](const Lot* cut) { return loose_values(*index, ways, cut); });
+    Stock stock(*index, std::vector(index->header().blocks_used, Stock::Way{1}));
+    return bids.choose(stock);
   }
 
   std::vector<HashedKey> names;

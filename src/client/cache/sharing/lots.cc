@@ -47,65 +47,112 @@ class Groups {
 
 void Lot::add(const Lot& other) {
   blocks.insert(blocks.end(), other.blocks.begin(), other.blocks.end());
-  bytes += other.bytes;
   for (const auto& [space, some] : other.spaces) spaces[space] += some;
+  links += other.links;
   devices |= other.devices;
   hottest = std::max(hottest, other.hottest);
-  coldest = std::min(coldest, other.coldest);
 }
 
-NamespaceId Lot::main_space() const {
-  return std::ranges::max_element(spaces, {}, &BytesBySpace::value_type::second)->first;
-}
+Stock::Stock(const Index& index, std::vector<Way> ways) : index_(index), ways_(std::move(ways)) { lots(); }
 
 // Kruskal's algorithm, with the time of use for a weight.
-std::vector<Lot> divide(const Index& index, BlockCount most) {
-  const uint32_t blocks = std::min(index.header().blocks_used, kMaxCacheBlocks);
+std::vector<Lot> Stock::divide(BlockCount most) {
+  const auto blocks = static_cast<uint32_t>(ways_.size());
   std::vector<std::pair<Instant, EntryId>> values;
-  index.for_each_entry([&](EntryId id, uint64_t word) {
-    if (state::is_visible(word) && is_shared(index.entry(id).space))
-      values.emplace_back(index.last_use(id), id);
+  index_.for_each_entry([&](EntryId id, uint64_t word) {
+    if (!state::is_visible(word) || !is_shared(index_.entry(id).space)) return;
+    bool is_forsaken = false;
+    index_.for_each_piece(index_.entry(id), [&](ValuePiece piece) {
+      if (!ways_.at(raw(piece.block())).is_forsaken) return;
+      is_forsaken = true;
+      obstacles_.insert(piece.block());
+    });
+    if (!is_forsaken) values.emplace_back(index_.last_use(id), id);
   });
   if (most < blocks) std::ranges::sort(values, std::greater());
   Groups groups(blocks);
-  for (const auto& [used, id] : values) groups.join(groups.roots_of(index, id), most);
+  for (const auto& [used, id] : values) groups.join(groups.roots_of(index_, id), most);
 
   std::vector<Lot> lots(blocks);  // by root
-  std::vector<Instant> last_used(blocks, Instant::min());
+  std::vector<bool> has_values(blocks);
   for (const auto& [used, id] : values) {
-    const IndexEntry& entry = index.entry(id);
-    const Roots roots = groups.roots_of(index, id);
-    if (roots.size() > 1) continue;
-    lots[roots[0]].bytes += entry.room();
-    lots[roots[0]].spaces[entry.space] += entry.room();
-    index.for_each_piece(entry, [&, at = used](ValuePiece piece) {
-      last_used[raw(piece.block())] = std::max(last_used[raw(piece.block())], at);
+    const IndexEntry& entry = index_.entry(id);
+    const Roots roots = groups.roots_of(index_, id);
+    if (roots.size() != 1) continue;
+    Lot& lot = lots[roots[0]];
+    size_t pieces = 0;
+    index_.for_each_piece(entry, [&](ValuePiece piece) {
+      has_values[raw(piece.block())] = true;
+      ++pieces;
     });
+    lot.spaces[entry.space] += entry.room();
+    lot.links += links_for(pieces);
+    lot.hottest = std::max(lot.hottest, used);
   }
   for (uint32_t block = 0; block < blocks; ++block) {
-    if (const Instant used = last_used[block]; used != Instant::min())
-      lots[groups.root_of(block)].add({.blocks = {BlockId{block}}, .hottest = used, .coldest = used});
+    if (has_values[block])
+      lots[groups.root_of(block)].add({.blocks = {BlockId{block}}, .devices = ways_[block].device});
   }
   std::erase_if(lots, [](const Lot& lot) { return lot.blocks.empty(); });
   std::ranges::stable_sort(lots, std::greater(), &Lot::hottest);
   return lots;
 }
 
-std::vector<LooseValue> loose_values(const Index& index, std::span<const uint64_t> ways, const Lot* cut) {
-  std::vector<bool> is_cut_off(ways.size());
+const std::vector<Lot>& Stock::lots(BlockCount most) {
+  if (const auto found = lots_.find(most); found != lots_.end()) return found->second;
+  std::vector<Lot>& lots = lots_[most] = divide(most);
+  std::erase_if(lots, [&](const Lot& lot) {
+    const auto waits = std::ranges::find_if(lot.blocks, std::bind_front(&Stock::lacks, this));
+    if (waits == lot.blocks.end()) return false;
+    if (most < kMaxCacheBlocks) return true;
+    obstacles_.insert(*waits);
+    for (const BlockId id : lot.blocks) ways_[raw(id)].device = 0;
+    return true;
+  });
+  return lots;
+}
+
+void Stock::remove(std::span<const BlockId> ids) {
+  if (std::ranges::all_of(ids, std::bind_front(&Stock::lacks, this))) return;
+  for (const BlockId id : ids) ways_.at(raw(id)).device = 0;
+  std::erase_if(lots_, [](const auto& lots) { return lots.first < kMaxCacheBlocks; });
+  values_.reset();
+  std::erase_if(lots_.at(kMaxCacheBlocks), [this](const Lot& lot) {
+    if (std::ranges::none_of(lot.blocks, std::bind_front(&Stock::lacks, this))) return false;
+    for (const BlockId id : lot.blocks) ways_[raw(id)].device = 0;
+    return true;
+  });
+}
+
+bool Stock::has(EntryRef value) const {
+  const uint64_t word = index_.entry(value.id()).state;
+  return value.is_current(word) && state::is_visible(word);
+}
+
+std::span<const LooseValue> Stock::values() {
+  if (!values_) {
+    values_ = list(nullptr);
+    gone_ = 0;
+  }
+  while (gone_ < values_->size() && !has((*values_)[gone_].entry)) ++gone_;
+  return std::span(*values_).subspan(gone_);
+}
+
+std::vector<LooseValue> Stock::list(const Lot* cut) const {
+  std::vector<bool> is_cut_off(ways_.size());
   for (const BlockId id : cut != nullptr ? cut->blocks : std::vector<BlockId>())
     is_cut_off.at(raw(id)) = true;
   std::vector<LooseValue> values;
-  index.for_each_entry([&](EntryId id, uint64_t word) {
-    const IndexEntry& entry = index.entry(id);
+  index_.for_each_entry([&](EntryId id, uint64_t word) {
+    const IndexEntry& entry = index_.entry(id);
     if (!state::is_visible(word) || !is_shared(entry.space)) return;
-    LooseValue value{index.last_use(id), {id, word}, entry.space, entry.room()};
+    LooseValue value{index_.last_use(id), {id, word}, entry.space, entry.room()};
     bool waits = false;
     std::bitset<2> sides;
-    index.for_each_piece(entry, [&](ValuePiece piece) {
+    index_.for_each_piece(entry, [&](ValuePiece piece) {
       sides.set(is_cut_off.at(raw(piece.block())) ? 1 : 0);
-      waits |= ways[raw(piece.block())] == 0;
-      value.devices |= ways[raw(piece.block())];
+      waits |= lacks(piece.block());
+      value.devices |= ways_[raw(piece.block())].device;
     });
     if (!waits && (cut == nullptr || sides.all())) values.push_back(value);
   });

@@ -12,6 +12,7 @@ namespace tenure::cache {
 namespace {
 
 constexpr Duration kCensusLasts = 500ms;
+constexpr size_t kMostPublishedAtOnce = 16 * kMostHintsAtOnce;  // in a few round trips, and 2 MiB of buckets
 constexpr size_t kMostArrivals = 4096;  // their senders repeat the rest
 
 // Without those that one device shows to be drained or not attached.
@@ -159,7 +160,7 @@ DeviceSet Mailroom::publish_some(Lines& lines) {
     const MutexLock lock(mutex_);
     if (publications_.empty()) return {};
     std::vector<KeyHash>& left = publications_.front().keys;
-    keys.assign(left.end() - static_cast<ptrdiff_t>(std::min(left.size(), kMostHintsAtOnce)), left.end());
+    keys.assign(left.end() - static_cast<ptrdiff_t>(std::min(left.size(), kMostPublishedAtOnce)), left.end());
     left.resize(left.size() - keys.size());
     if (left.empty()) {
       is_done = publications_.front().is_done;

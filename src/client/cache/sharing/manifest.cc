@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/protocol/fair_records.h"
+#include "core/protocol/namespace_rules.h"
 
 namespace tenure::cache {
 namespace {
@@ -18,7 +19,8 @@ struct Item {
   uint64_t size = 0;
   uint64_t digest = 0;
   Duration idle{};
-  uint32_t is_erased = 0;
+  uint32_t is_erased : 1 = 0;
+  uint32_t life : 31 = 0;  // in NamespaceRules::kAgeUnit
   uint32_t pieces = 0;
   Duration age{};
 };
@@ -47,6 +49,7 @@ Bytes Terms::write() const {
   append(note, bytes_of_all(eras));
   append(note, bytes_of_all(fates));
   append(note, bytes_of_all(capacities));
+  if (links) append(note, bytes_of(*links));
   return note;
 }
 
@@ -55,41 +58,27 @@ Terms Terms::read(ByteView note) {
   const auto bid = read_as<Bid>(note);
   note = note.subspan(sizeof bid);
   return {bid, read_all<HeirsEra>(take(note, bid.eras * sizeof(HeirsEra))),
-          read_all<Fate>(take(note, bid.fates)), read_all<HeirsCapacity>(note)};
+          read_all<Fate>(take(note, bid.fates)), read_all<HeirsCapacity>(note),
+ number_after(note, sizeof(HeirsCapacity))};
 }
 
-BlockCount Terms::takes(BlockCount blocks, const BytesBySpace& spaces, bool evicts) const {
-  BlockCount least = blocks;
-  BlockCount most = 0;
-  for (const auto& [space, bytes] : spaces) {
-    const auto capacity = std::ranges::find(capacities, space, &HeirsCapacity::space);
-    // A block more than the capacity, since values lie across the ends of blocks.
-    const uint64_t limit = capacity == capacities.end() ? bytes
-                           : evicts                     ? capacity->bytes + kBlockBytes
-                                                        : capacity->left;
-    const BlockCount fitting =
-        limit >= bytes ? blocks : limit / ((bytes - 1) / std::max<BlockCount>(blocks, 1) + 1);
-    least = std::min(least, fitting);
-    most = std::max(most, fitting);
-  }
-  return evicts ? most : least;
-}
-
-std::pair<uint64_t, Duration> Terms::cost_of(const Lot& lot) const {
-  std::pair<uint64_t, Duration> cost{beyond(lot.blocks.size(), bid.room) * kBlockBytes, bid.block_idle};
+BlockCount Terms::takes(BlockCount blocks, const BytesBySpace& spaces, uint64_t needed_links) const {
+  BlockCount fitting = std::min<BlockCount>(blocks, bid.room);
+  const auto fit = [&](uint64_t needed, uint64_t left) {
+    if (needed > left) fitting = std::min(fitting, left / ((needed - 1) / std::max<BlockCount>(blocks, 1) + 1));
+  };
   for (const HeirsCapacity& capacity : capacities) {
-    if (!lot.spaces.contains(capacity.space)) continue;
-    cost.first += beyond(lot.spaces.at(capacity.space), capacity.left);
-    if (capacity.space == lot.main_space()) cost.second = capacity.idle;
+    if (spaces.contains(capacity.space)) fit(spaces.at(capacity.space), capacity.left);
   }
-  return cost;
+  if (links) fit(needed_links, *links);
+  return fitting;
 }
 
-Duration Terms::victims_idle(NamespaceId space, uint64_t bytes) const {
+Duration Terms::victims_idle(NamespaceId space, uint64_t bytes, size_t copies) const {
   const auto capacity = std::ranges::find(capacities, space, &HeirsCapacity::space);
   if (capacity != capacities.end() && bytes > capacity->left)
     return bytes > capacity->bytes ? 0s : capacity->idle;
-  return bytes > bid.spare ? bid.idle : kLongestIdle;
+  return bytes > bid.spare || copies * links_for(1) > links.value_or(UINT64_MAX) ? bid.idle : kLongestIdle;
 }
 
 Bytes Manifest::write(Instant now) const {
@@ -98,6 +87,7 @@ Bytes Manifest::write(Instant now) const {
   for (const Heirloom& value : values) {
     append(bytes, bytes_of(Item{value.name, value.size, value.digest,
                                 std::max<Duration>(now - value.used, 0s), value.is_erased ? 1U : 0U,
+ static_cast<uint32_t>(value.life / NamespaceRules::kAgeUnit),
                                 static_cast<uint32_t>(value.pieces.size()), now - value.set_at}));
     append(bytes, bytes_of_all(value.pieces));
   }
@@ -109,6 +99,7 @@ std::optional<Manifest> Manifest::read(ByteView bytes, Instant now, Duration dou
   const auto front = read_as<Front>(take(bytes, sizeof(Front)));
   Manifest manifest{front.offers, read_all<uint64_t>(take(bytes, front.blocks * sizeof(uint64_t)))};
   if (manifest.blocks.size() != front.blocks || front.offers > front.blocks) return std::nullopt;
+  if (std::set(manifest.blocks.begin(), manifest.blocks.end()).size() != front.blocks) return std::nullopt;
   std::vector<ValuePiece> all;
   while (bytes.size() >= sizeof(Item)) {
     const auto item = read_as<Item>(take(bytes, sizeof(Item)));
@@ -116,6 +107,7 @@ std::optional<Manifest> Manifest::read(ByteView bytes, Instant now, Duration dou
     Heirloom& value = manifest.values.emplace_back(
         Heirloom{item.name, item.size, item.digest, now - item.idle, item.is_erased != 0});
     value.set_at = now - doubt - std::clamp<Duration>(item.age, 0s, kLongestIdle);
+    value.life = int64_t{item.life} * NamespaceRules::kAgeUnit;
     uint64_t room = 0;
     for (const ValuePiece piece : read_all<ValuePiece>(take(bytes, item.pieces * sizeof(ValuePiece)))) {
       if (raw(piece.block()) >= front.blocks || piece.offset() + piece.length() > kBlockBytes)
@@ -141,6 +133,11 @@ std::vector<ValuePiece> gaps_between(std::span<const ValuePiece> pieces, std::sp
     if (end < kBlockBytes) gaps.emplace_back(block, end, kBlockBytes - end);
   }
   return gaps;
+}
+
+std::optional<uint64_t> number_after(ByteView list, size_t record_bytes) {
+  if (list.size() % record_bytes < sizeof(uint64_t)) return std::nullopt;
+  return read_as<uint64_t>(list.last(list.size() % record_bytes));
 }
 
 std::string tag_of_parcel(uint64_t ticket) { return fmt::format("tenure-parcel-{:016x}", ticket); }

@@ -10,28 +10,31 @@
 namespace tenure::cache {
 
 inline constexpr size_t kMostSpaces = 1024;  // in one note
-inline constexpr size_t kMostCopies = 4096;  // in one parcel
+// In one parcel, and in one for a keeper of 0.6.0.
+inline constexpr size_t kMostCopies = 16384;
+inline constexpr size_t kMostCopiesForOld = 4096;
 inline constexpr Duration kLongestIdle = 24h * 365 * 100;
 
 enum class Wish : uint64_t {
   kBid = 1,
   kPromise,          // to take the parcel, if there is room for it
-  kPromiseEvicting,  // ... or older values can make that, and nothing has come since the bid
+  kPromiseEvicting,  // to copy its values over older ones, if nothing has come since the bid
   kPromiseAgain,     // for one that has been given
   kForget,
   kManifest,  // in a ManifestPart
   kForward,   // its offers, which `blocks` counts, to the head in `most_load`
+  kHold,      // the promise, for the giver's next keeper
 };
 
 // From a leaving host's keeper. The ticket names the parcel, if there is one, and a Bid answers. A
-// SpaceInParcel follows for each of its namespaces.
+// SpaceInParcel follows for each of its namespaces, and then a uint64_t with Lot::links.
 struct Proposal {
   Errand errand = Errand::kInherit;
   Wish wish = Wish::kBid;
   Instant sent_at = Instant::clock::now();  // by the giver's clock
   uint32_t blocks = 0;                      // none if its values are to be copied
   uint32_t most_load = 0;                   // with more, another heir is the better choice
-  Duration idle{};                          // of its coldest block; for copies, the least of a victim
+  Duration idle{};                          // for copies, the least of a victim
   uint64_t inheritances = 0;                // in the bid that it goes by
 };
 
@@ -52,7 +55,6 @@ struct ManifestPart {
 };
 static_assert(sizeof(Proposal) == 48 && sizeof(ManifestPart) == 56);
 
-// A keeper of 0.5.1 answers with its first 16 bytes alone, and is no heir.
 struct Bid {
   Errand errand = Errand::kReceipt;
   uint64_t index = 0;         // the id of the heir's
@@ -64,7 +66,7 @@ struct Bid {
   uint16_t is_busy = 0;       // with a parcel, which its quota may or may not count by now
   uint64_t spare = 0;         // bytes, in that room and in its own blocks
   Duration idle{};            // its oldest value has been
-  Duration block_idle{};      // and its coldest block, if its quota is tight
+  uint64_t unused = 0;
   // Of the ticket's parcel.
   uint64_t promise = 0;       // 0 if none stands
   uint64_t received = 0;      // bytes of the manifest
@@ -97,19 +99,18 @@ struct Terms {
   Bytes write() const;
   static Terms read(ByteView note);
 
-  // How many of so many blocks its capacities let the heir take, if each is like the rest. With `evicts`, it
-  // is enough that one of their namespaces fits.
-  BlockCount takes(BlockCount blocks, const BytesBySpace& spaces, bool evicts) const;
-  // The bytes that it would evict for them, and for how long its oldest victim has been idle.
-  std::pair<uint64_t, Duration> cost_of(const Lot& lot) const;
-  // The second of those for copies of so many bytes. kLongestIdle if they need no victim.
-  Duration victims_idle(NamespaceId space, uint64_t bytes) const;
+  // How many of the lot's blocks it has room for, if each is like the rest.
+  BlockCount takes(BlockCount blocks, const BytesBySpace& spaces, uint64_t needed_links) const;
+  // For how long its oldest victim has been idle, for so many copies with so many bytes. kLongestIdle if they
+  // need no victim.
+  Duration victims_idle(NamespaceId space, uint64_t bytes, size_t copies) const;
   bool may_take_any() const { return bid.spare > 0 || bid.idle > 0s; }
 
   Bid bid;
   std::vector<HeirsEra> eras;
   std::vector<Fate> fates;
   std::vector<HeirsCapacity> capacities;
+  std::optional<uint64_t> links;  // that its index has room for. A keeper of 0.6.0 does not say
 };
 
 struct Heirloom {
@@ -120,13 +121,14 @@ struct Heirloom {
   bool is_erased = false;  // since it was listed, so its bytes are the heir's to wipe
   absl::InlinedVector<ValuePiece, 2> pieces;
   Instant set_at{};
+  Duration life{};  // its namespace's greatest age at the giver, if any. A keeper of 0.6.0 must not be sent one
 };
 
 // A parcel's contents. Its pieces' blocks are places in `blocks`.
 struct Manifest {
   // Times travel as ages at `now`.
   Bytes write(Instant now) const;
-  // Nothing unless each value is shared, and has its own bytes within the blocks.
+  // Nothing unless each value is shared, and has its own bytes within the blocks, which all differ.
   // It was written no sooner than `doubt` before `now`, and a value must never seem younger than it is.
   static std::optional<Manifest> read(ByteView bytes, Instant now, Duration doubt = {});
 
@@ -137,6 +139,9 @@ struct Manifest {
 
 // The bytes of those blocks that none of `pieces` has, in order. REQUIRES: both are in order of place.
 std::vector<ValuePiece> gaps_between(std::span<const ValuePiece> pieces, std::span<const BlockId> blocks);
+
+// The uint64_t that may follow a list of records of that size.
+std::optional<uint64_t> number_after(ByteView list, size_t record_bytes);
 
 std::string tag_of_parcel(uint64_t ticket);
 

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <thread>
 
+#include "client/cache/sharing/offer_search.h"
 #include "client/library/grant_reader.h"
 
 namespace tenure::cache {
@@ -14,7 +15,8 @@ namespace {
 using library::GrantReader;
 
 constexpr int kRoundsForAPromise = 1s / kRound;
-constexpr int kRoundsForAReceipt = (kDefaultOfferLifetime + 5s) / kRound;
+constexpr int kRoundsOfSilence = 5s / kRound;  // after which values that are still here go to another heir
+constexpr int kRoundsOfAStall = 1s / kRound;   // after which some of the manifest must have been lost
 // Gets that are under way as it is sealed have so long, and then begin again at the heir.
 constexpr Duration kGetsEndWithin = 50ms;
 constexpr Duration kQuotaMovesWithin = 3s;
@@ -22,6 +24,7 @@ constexpr int kMostRedirections = 3;
 constexpr Duration kPause = 20ms;
 constexpr size_t kRunsAtOnce = 1024;
 constexpr uint64_t kManifestBytesAtOnce = kMostNoteBytes - sizeof(ManifestPart);
+constexpr uint64_t kManifestBytesUnderWay = 16 * kManifestBytesAtOnce;
 
 template <typename Value>
 bool is_ready(const std::future<Value>& future) {
@@ -51,10 +54,10 @@ bool wipe(Worker& worker, std::span<const PermitRun> runs, const std::stop_token
 }
 
 // False if the claim is still this worker's.
-bool give(Worker& worker, Claim& claim, Head head, const std::string& tag, const std::stop_token& stop) {
+bool give(Worker& worker, Claim& claim, Head head, const std::string& tag, Duration lifetime, const std::stop_token& stop) {
   const uint64_t era = claim.permit(0).era;
   try {
-    claim.give(raw(head), tag);
+    claim.give(raw(head), tag, kDefaultTimeout, lifetime);
     return true;
   } catch (const Refused&) {
     return false;
@@ -72,7 +75,7 @@ bool give(Worker& worker, Claim& claim, Head head, const std::string& tag, const
 
 // It keeps the bytes and changes the words, so that no earlier store can land.
 bool renew(Worker& worker, Claim& claim, const std::string& tag, const std::stop_token& stop) try {
-  if (!give(worker, claim, static_cast<Head>(worker.head()), tag, stop)) return false;
+  if (!give(worker, claim, static_cast<Head>(worker.head()), tag, kDefaultOfferLifetime, stop)) return false;
   claim = worker.accept({.tag = tag});
   return true;
 } catch (const Error& error) {
@@ -82,10 +85,11 @@ bool renew(Worker& worker, Claim& claim, const std::string& tag, const std::stop
 
 }  // namespace
 
-Parcel::Parcel(const Parts& parts, Bids::Choice choice)
+Parcel::Parcel(const Parts& parts, Bids::Choice choice, bool forsakes)
     : parts_(parts),
       choice_(std::move(choice)),
-      ticket_(uint64_t{randombytes_random()} << 32 | randombytes_random() | 1) {
+      ticket_(uint64_t{randombytes_random()} << 32 | randombytes_random() | 1),
+ severing_(forsakes ? CacheEvent::kLost : CacheEvent::kAskedBack) {
   for (const BlockId id : choice_.lot.blocks) blocks_[id] = parts_.holder.permit(id);
   for (const EntryRef value : choice_.copies) {
     parts_.index.for_each_piece(parts_.index.entry(value.id()), [this](ValuePiece piece) {
@@ -96,50 +100,116 @@ Parcel::Parcel(const Parts& parts, Bids::Choice choice)
   write();
 }
 
+Parcel::Parcel(const Parts& parts, const Saved& saved, Bytes manifest, bool was_on_roll)
+    : parts_(parts),
+      choice_{.heir = saved.heir},
+      ticket_(saved.ticket),
+      via_(saved.via),
+      stage_(Stage::kGiven),
+      entered_at_(std::min(saved.dated_at, Instant::clock::now())),
+      is_saved_(true),
+      may_ask_again_(saved.may_ask_again != 0 && was_on_roll),
+      promise_(saved.promise),
+      first_heir_(saved.first_heir),
+      first_offers_(saved.first_offers),
+      manifest_(std::move(manifest)),
+      listed_(saved.values) {}
+
+Bytes Parcel::save() {
+  Bytes bytes = copy_of(bytes_of(Saved{ticket_, via_, promise_, entered_at_, manifest_.size(), listed_,
+                                       first_offers_, choice_.heir, first_heir_, may_ask_again_ ? 1U : 0U}));
+  append(bytes, manifest_);
+  parts_.store.forget(std::exchange(sealed_.values, {}));
+  parts_.store.end_seal(ids(), severing_);
+  blocks_.clear();
+  is_saved_ = true;
+  return bytes;
+}
+
+std::vector<BlockId> Parcel::ids() const {
+  const auto ids = blocks_ | std::views::keys;
+  return {ids.begin(), ids.end()};
+}
+
 void Parcel::enter(Stage stage) {
   stage_ = stage;
   entered_at_ = Instant::clock::now();
-  rounds_ = 0;
+  rounds_ = unanswered_ = 0;
+}
+
+void Parcel::post_part(uint64_t offset, uint64_t bytes) {
+  Bytes note = copy_of(bytes_of(
+      ManifestPart{.dated_at = entered_at_, .promise = promise_, .offset = offset, .total = manifest_.size()}));
+  append(note, ByteView(manifest_).subspan(offset, bytes));
+  post(choice_.heir, std::move(note));
 }
 
 // Every letter can be repeated, and the heir says what it lacks. So its keeper may restart at any time.
 void Parcel::write() {
-  Proposal proposal{.wish = choice_.evicts ? Wish::kPromiseEvicting : Wish::kPromise,
-                    .blocks = static_cast<uint32_t>(is_of_copies() ? 0 : blocks_.size()),
-                    .most_load = static_cast<uint32_t>(choice_.most_load),
-                    .idle = std::max<Duration>(Instant::clock::now() - choice_.lot.coldest, 0s),
-                    .inheritances = choice_.inheritances};
-  if (stage_ >= Stage::kSealed) proposal.wish = stage_ == Stage::kEnded ? Wish::kForget : Wish::kPromiseAgain;
-  Bytes note = copy_of(bytes_of(proposal));
-  for (const auto& [space, bytes] : choice_.lot.spaces | std::views::take(kMostSpaces))
-    append(note, bytes_of(SpaceInParcel{space, bytes}));
   if (stage_ == Stage::kGiven && promise_ != 0) {
-    note = copy_of(bytes_of(ManifestPart{
-        .dated_at = entered_at_, .promise = promise_, .offset = received_, .total = manifest_.size()}));
-    append(note, ByteView(manifest_).subspan(received_,
-                                             std::min(manifest_.size() - received_, kManifestBytesAtOnce)));
+    post_part(received_, 0);  // with no bytes, which would pile up before a paused heir
+  } else {
+    Proposal proposal{.wish = is_of_copies() ? Wish::kPromiseEvicting : Wish::kPromise,
+                      .blocks = static_cast<uint32_t>(choice_.lot.blocks.size()),
+                      .most_load = static_cast<uint32_t>(choice_.most_load),
+                      .inheritances = choice_.inheritances};
+    if (is_saved_) proposal.blocks = 1;  // so that the heir looks after the offers
+    if (is_of_copies()) proposal.idle = std::max<Duration>(proposal.sent_at - choice_.victims_before, 0s);
+    if (stage_ >= Stage::kSealed)
+      proposal.wish = stage_ == Stage::kEnded ? Wish::kForget : Wish::kPromiseAgain;
+    Bytes note = copy_of(bytes_of(proposal));
+    for (const auto& [space, bytes] : choice_.lot.spaces | std::views::take(kMostSpaces))
+      append(note, bytes_of(SpaceInParcel{space, bytes}));
+    append(note, bytes_of(choice_.lot.links));
+    post(choice_.heir, std::move(note));
   }
-  parts_.mailroom.send({choice_.heir, ticket_, via_, std::move(note)});
-  if (stage_ != Stage::kGiven || choice_.heir == first_heir_) return;
+  if (stage_ != Stage::kGiven) return;
+  if (has_successor_) post(choice_.heir, copy_of(bytes_of(Proposal{.wish = Wish::kHold})));
+  if (choice_.heir == first_heir_) return;
   const Proposal forward{.wish = Wish::kForward, .blocks = first_offers_, .most_load = raw(choice_.heir)};
-  parts_.mailroom.send({first_heir_, ticket_, via_, copy_of(bytes_of(forward))});
+  post(first_heir_, copy_of(bytes_of(forward)));
 }
 
-void Parcel::begin_round() {
+void Parcel::begin_round(bool heir_bids) {
   ++rounds_;
-  if (stage_ == Stage::kProposed && rounds_ > kRoundsForAPromise) return end(Outcome::kFailed);
-  if (stage_ == Stage::kGiven && rounds_ > kRoundsForAReceipt) return end(Outcome::kLost);
+  if (++unanswered_ == 1) ++stalled_;
+  const bool awaits_promise = stage_ == Stage::kProposed;
+  if ((awaits_promise && !heir_bids && rounds_ > kRoundsForAPromise) ||
+      ((awaits_promise || is_of_copies()) && unanswered_ > kRoundsOfSilence))
+    return end(Outcome::kFailed);
+  if (stage_ == Stage::kGiven && promise_ == 0 && !may_ask_again_) return end(Outcome::kLost);
   if (stage_ != Stage::kEnded) write();
 }
 
 void Parcel::take_bid(const Terms& terms) {
   const Bid& bid = terms.bid;
-  const bool is_news = std::exchange(promise_, bid.promise) != bid.promise || received_ != bid.received;
+  unanswered_ = 0;
+  const bool is_new_promise = std::exchange(promise_, bid.promise) != bid.promise;
   if (stage_ == Stage::kProposed) return promise_ != 0 ? begin_wipe() : end(Outcome::kDeclined);
   if (promise_ == 0) call_off();
   if (stage_ != Stage::kGiven) return;
-  received_ = std::min<uint64_t>(bid.received, manifest_.size());
-  if (bid.is_receipt == 0) return is_news && received_ < manifest_.size() ? write() : void();
+  if (is_new_promise && !may_ask_again_) return end(Outcome::kLost);
+  if (bid.is_receipt != 0) return take_receipt(terms);
+  if (promise_ != 0) return stream_manifest(bid, is_new_promise);
+  if (is_new_promise) write();
+}
+
+// The heir takes the parts only in order.
+void Parcel::stream_manifest(const Bid& bid, bool is_new_promise) {
+  const uint64_t before = std::exchange(received_, std::min<uint64_t>(bid.received, manifest_.size()));
+  if (received_ > before) rounds_ = stalled_ = 0;
+  if (is_new_promise || sent_ < received_ || stalled_ > kRoundsOfAStall) {
+    sent_ = received_;
+    stalled_ = 0;
+  }
+  while (sent_ < std::min(manifest_.size(), received_ + kManifestBytesUnderWay)) {
+    const uint64_t bytes = std::min(manifest_.size() - sent_, kManifestBytesAtOnce);
+    post_part(std::exchange(sent_, sent_ + bytes), bytes);
+  }
+}
+
+void Parcel::take_receipt(const Terms& terms) {
+  const Bid& bid = terms.bid;
   receipt_ = {bid.index, terms.eras};
   if (is_of_copies()) {
     const std::vector<EntryRef> listed = std::exchange(sealed_.values, {});
@@ -148,8 +218,9 @@ void Parcel::take_bid(const Terms& terms) {
       if (terms.fates[at] == Fate::kNoRoom) receipt_.refused.push_back(listed[at]);
     }
     if (sealed_.values.empty() && receipt_.refused.empty()) return end(Outcome::kFailed);
+    listed_ = sealed_.values.size();
   }
-  auto left = static_cast<uint32_t>(sealed_.values.size());
+  uint32_t left = listed_;
   for (HeirsEra& era : receipt_.adopted) left -= era.adopted = std::min<uint64_t>(era.adopted, left);
   receipt_.without_room = std::min(bid.without_room, left);
   receipt_.displaced = bid.displaced;
@@ -196,7 +267,7 @@ void Parcel::seal() {
     return send_manifest();
   }
   claims_ = parts_.holder.take(choice_.lot.blocks);
-  sealed_ = parts_.store.seal(choice_.lot.blocks, choice_.heir);
+  sealed_ = parts_.store.seal(choice_.lot.blocks, choice_.heir, severing_);
   enter(Stage::kSealed);
   step();
 }
@@ -208,19 +279,25 @@ void Parcel::begin_give() {
                               [](ValuePiece a, ValuePiece b) {
                                 return std::pair(a.place(), a.length()) < std::pair(b.place(), b.length());
                               });
-  giving_ = std::async([this, runs = runs_of(dirty, blocks_), renews = sealed_.is_spoiled] {
-    return ship(parts_.worker, std::move(claims_), runs, renews, choice_.heir, tag_of_parcel(ticket_),
-                stop_.get_token());
+  ship_to_heir(runs_of(dirty, blocks_), sealed_.is_spoiled);
+}
+
+// A keeper of 0.6.0 counts on an offer's end to be rid of one whose giver has died.
+void Parcel::ship_to_heir(std::vector<PermitRun> dirty, bool renews) {
+  const Destination to{choice_.heir, tag_of_parcel(ticket_),
+                   choice_.heir_is_old ? kDefaultOfferLifetime : kParcelLifetime};
+  giving_ = std::async([this, dirty = std::move(dirty), renews, to] {
+    return ship(parts_.worker, std::move(claims_), dirty, renews, to, stop_.get_token());
   });
   enter(Stage::kGiving);
 }
 
 // On a thread of its own.
 Parcel::Shipment Parcel::ship(Worker& worker, std::vector<Claim> claims, std::vector<PermitRun> dirty,
-                              bool renews, Head heir, const std::string& tag, const std::stop_token& stop) {
+                              bool renews, const Destination& to, const std::stop_token& stop) {
   std::vector<Claim> joined = join_by_device(worker, std::move(claims));
   bool goes_on = true;
-  for (Claim& claim : joined) goes_on = goes_on && (!renews || renew(worker, claim, tag, stop));
+  for (Claim& claim : joined) goes_on = goes_on && (!renews || renew(worker, claim, to.tag, stop));
   if (goes_on && renews) {
     std::map<uint64_t, Permit> permits;
     for (const Claim& claim : joined) {
@@ -234,7 +311,7 @@ Parcel::Shipment Parcel::ship(Worker& worker, std::vector<Claim> claims, std::ve
   for (Claim& claim : joined) {
     // Once some have gone, a refusal severs the values that lie on both devices.
     goes_on = goes_on && poll_until(shipment.offers > 0 ? kQuotaMovesWithin : 0s, kPause,
-                                    [&] { return give(worker, claim, heir, tag, stop); });
+                                    [&] { return give(worker, claim, to.head, to.tag, to.lifetime, stop); });
     if (goes_on) ++shipment.offers;
     if (!goes_on) std::ranges::move(GrantReader::split(worker, claim), std::back_inserter(shipment.kept));
   }
@@ -251,15 +328,14 @@ void Parcel::end_give() {
   is_split&& redirections_ < kMostRedirections ? enter(Stage::kSplit) : announce();
 }
 
-void Parcel::redirect(std::optional<Head> heir) {
-  if (!heir) return announce();
+void Parcel::redirect(const std::optional<Bids::Choice>& other) {
+  if (!other) return announce();
   ++redirections_;
-  choice_.heir = *heir;
+  choice_.heir = other->heir;
+  choice_.heir_is_old |= other->heir_is_old;
   promise_ = 0;
-  giving_ = std::async([this, to = *heir] {
-    return ship(parts_.worker, std::move(claims_), {}, false, to, tag_of_parcel(ticket_), stop_.get_token());
-  });
-  enter(Stage::kGiving);
+  ship_to_heir({}, false);
+  write();
 }
 
 void Parcel::announce() {
@@ -280,9 +356,11 @@ void Parcel::send_manifest() {
   Manifest manifest = parts_.store.describe(sealed_.values, blocks_);
   manifest.offers = offers_;
   if (is_of_copies()) std::erase_if(manifest.values, [](const Heirloom& value) { return value.is_erased; });
+  for (Heirloom& value : manifest.values) value.life = choice_.heir_is_old ? 0s : value.life;
+  listed_ = sealed_.values.size();
   enter(Stage::kGiven);
   manifest_ = manifest.write(entered_at_);
-  write();
+  promise_ != 0 ? stream_manifest({}, true) : write();
 }
 
 void Parcel::call_off() {
@@ -290,23 +368,29 @@ void Parcel::call_off() {
   if (stage_ == Stage::kProposed || stage_ == Stage::kWiped) end(Outcome::kCalledOff);
 }
 
-void Parcel::abandon() {
+void Parcel::expect_successor() {
+  has_successor_ = !is_of_copies();
+  if (stage_ == Stage::kGiven) write();
+}
+
+void Parcel::halt() {
   call_off();
   stop_.request_stop();
   if (stage_ == Stage::kWiping) end_wipe();
   if (stage_ == Stage::kSealed) begin_give();
   if (stage_ == Stage::kGiving) end_give();
   if (stage_ == Stage::kSplit) announce();
+}
+
+void Parcel::abandon() {
+  halt();
   if (stage_ == Stage::kGiven) end(Outcome::kLost);
 }
 
 void Parcel::end(Outcome outcome) {
   if (outcome == Outcome::kReceived) parts_.store.forget(sealed_.values);
-  if (stage_ >= Stage::kSealed && !is_of_copies()) {
-    const auto ids = blocks_ | std::views::keys;
-    parts_.store.end_seal(std::vector(ids.begin(), ids.end()),
-                          outcome == Outcome::kReceived ? CacheEvent::kAskedBack : CacheEvent::kLost);
-  }
+  if (stage_ >= Stage::kSealed && !is_of_copies()) 
+    parts_.store.end_seal(ids(), outcome == Outcome::kReceived ? severing_ : CacheEvent::kLost);
   outcome_ = outcome;
   enter(Stage::kEnded);
   if (outcome != Outcome::kLost) write();
