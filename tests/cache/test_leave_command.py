@@ -1,9 +1,16 @@
 """`tenure cache leave` and `tenure cache stay`."""
 
+import configparser
 import json
+import os
+import shlex
+import subprocess
+from pathlib import Path
 
-from harness import TENURE, is_running, run, wait_until
-from keepers import index_of, keeper_paused, stop_keeper
+import pytest
+
+from harness import TENURE, is_running, run, wait_until, watch
+from keepers import index_of, keeper_paused, restart_keeper, stop_keeper
 from sharing import WAITS_FOR_HOLDERS, start_members
 from values import KIB, value_of
 
@@ -78,3 +85,48 @@ def test_a_keeper_that_is_stopped_afterwards_waits_for_no_device(configure, open
     wait_until(lambda: not is_running(keeper))
     assert not index_of(cluster).exists()
     cluster.devices[0].start()
+
+
+def test_health_and_status_show_a_host_that_has_left(configure, open_cache):
+    cluster, _, _ = start_with_an_heir(configure, open_cache)
+    leave(cluster, "--within", "5m")
+    wait_until(lambda: "has left the cache" in cluster.tenure("health", check=False).stdout)
+    assert "has left the cache" in cluster.tenure("status").stdout
+    cluster.tenure("cache", "stay", "--head", 0)
+    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_set_succeeds_as_soon_as_the_host_stays(configure, open_cache, restarted):
+    cluster, leaver, _ = start_with_an_heir(configure, open_cache)
+    leave(cluster, "--within", "5m")
+    if restarted:
+        restart_keeper(cluster, leaver)
+    cluster.tenure("cache", "stay", "--head", 0)
+    assert leaver.set("late", b"value")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="making another account's file needs root")
+def test_a_strangers_mark_in_a_public_folder_counts_for_nothing(configure, open_cache):
+    cluster, leaver, _ = start_with_an_heir(configure, open_cache)
+    mode, draft = cluster.runtime.stat().st_mode, cluster.runtime / "draft"
+    draft.touch()
+    os.chown(draft, 65534, 65534)
+    cluster.runtime.chmod(0o1777)
+    draft.rename(cluster.runtime / "host-0.cache.leaving")
+    has_left = watch(lambda: leaver.stats().values < len(VALUES), 1.5)
+    cluster.runtime.chmod(mode)
+    assert not has_left
+
+
+def test_the_unit_passes_a_time_with_a_space_as_one_word(tmp_path):
+    unit = configparser.ConfigParser(interpolation=None)
+    text = (Path(__file__).parents[2] / "packaging/systemd/tenure-leave@.service").read_text()
+    unit.read_string(text.replace("\\\n", " "))
+    for name, body in [("systemctl", "echo stopping"), ("setpriv", 'printf "%s\\n" "$@"')]:
+        (tmp_path / name).write_text(f"#!/bin/sh\n{body}\n")
+        (tmp_path / name).chmod(0o755)
+    argv = shlex.split(unit["Service"]["ExecStop"].removeprefix("+").replace("$$", "$"))
+    env = {"PATH": f"{tmp_path}:{os.defpath}", "TENURE_LEAVE_WITHIN": "2 min"}
+    words = subprocess.run(argv, env=env, check=True, capture_output=True, text=True).stdout.splitlines()
+    assert words[words.index("--within") + 1] == "2 min"

@@ -1,6 +1,7 @@
 """A host that leaves gives its blocks to the other members, with their values."""
 
 import contextlib
+import fcntl
 import itertools
 import os
 import random
@@ -13,12 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BLOCK, is_running, native_env, wait_until, watch
+from harness import BLOCK, is_running, native_env, pause, wait_until, watch
 from keepers import keeper_paused, restart_keeper, stop_keeper
 from releases import V0_5_1, build
 from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing, trap_frame, trap_manifest
 from values import KIB, spawn_user, value_of
-from wiretap import OPS, Trap, Wiretap
+from wiretap import OPS, Link, Trap, Wiretap
 
 ODD = 200_000  # so that values lie across the ends of blocks
 SECRET = b"no other host may see this. " * 2000
@@ -541,6 +542,176 @@ def test_a_giver_that_is_paused_before_its_manifest_loses_nothing(tapped, member
         assert not watch(lambda: cluster.status()["offered"] != 3, 10)
     manifest.let_go()
     assert leave(cluster, 0)["passed_on"] == 30 and not missing(heir, values)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_they_are_soon_free_though_the_heirs_keeper_restarts_too(tapped, member, how):
+    cluster, tap = tapped
+    _, manifest, (leaver, heir, _) = hold_after_the_give(cluster, tap, member)
+    keeper = heir.stats().keeper_pid
+    giver = leaver.stats().keeper_pid
+    pause(giver)
+    os.kill(keeper, how)
+    wait_until(lambda: (stats := heir.stats()) and stats.keeper_pid != keeper)
+    os.kill(giver, signal.SIGKILL)
+    manifest.let_go()
+    wait_until(lambda: cluster.status()["free"] == cluster.status()["total"], 40)
+
+
+@pytest.mark.long
+def test_a_parcel_waits_for_an_heir_that_is_paused_for_longer_than_an_offer_usually_lasts(tapped, member):
+    cluster, tap = tapped
+    values, manifest, (_, heir, _) = hold_after_the_give(cluster, tap, member)
+    with keeper_paused(heir):
+        manifest.let_go()
+        assert not watch(lambda: cluster.status()["offered"] != 3, 70)
+    assert leave(cluster, 0)["passed_on"] == 30 and not missing(heir, values)
+
+
+def hold_a_long_manifest(cluster, tap, member):
+    """As hold_after_the_give(), in a drain, and with more of a list than is ever under way at once."""
+    leaver, heir, other = (member(cluster, head) for head in range(3))
+    cluster.tenure("quota", 2, 0)
+    values, manifest = fill(leaver, "key", 20_000, 8), trap_manifest(tap)
+    with keeper_paused(leaver):  # a command that finds the block given waits for the counts
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+    manifest.wait()
+    return values, manifest, (leaver, heir, other)
+
+
+@pytest.mark.parametrize("user_stays", [True, False])
+def test_the_givers_next_keeper_goes_on_with_its_parcel(tapped, member, user_stays):
+    cluster, tap = tapped
+    values, manifest, (leaver, heir, other) = hold_a_long_manifest(cluster, tap, member)
+    with keeper_paused(heir):
+        manifest.let_go()
+        restart_keeper(cluster, leaver) if user_stays else stop_keeper(leaver)()
+    deleted = other.delete("key-0")
+    counts = cluster.json("host", "drain", 0, "--wait", "5m")["cache"]
+    assert counts["passed_on"] == sum(counts.values()) == len(values)
+    assert missing(heir, values) in ([["key-0"]] if deleted is not None else [[], ["key-0"]])
+    cluster.audit()
+
+
+def test_a_host_is_neither_drained_nor_removed_while_its_heir_lacks_the_list(tapped, member):
+    cluster, tap = tapped
+    values, manifest, (_, heir, _) = hold_a_long_manifest(cluster, tap, member)
+    with keeper_paused(heir):
+        manifest.let_go()
+        drain = cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        assert drain.returncode == 1 and "holds 0 blocks" in drain.stdout and "still depend" in drain.stdout
+        assert "still passing" in cluster.tenure("host", "remove", 0, check=False).stderr
+    cluster.tenure("host", "drain", 0, "--wait", "5m")
+    assert not missing(heir, values)
+
+
+def test_the_parts_of_a_manifest_wait_for_no_answer_and_a_lost_one_is_repeated(tapped, member, monkeypatch):
+    forward, offsets = Link._forward, []
+
+    def lose_the_second(link, frame):
+        if frame[4] == OPS["letter"] and frame[32:48] == struct.pack("<2Q", 5, 6) and len(frame) > 1000:
+            offsets.append(frame[64:72])
+            if len(offsets) == 2:
+                frame = frame[:56] + bytes(8) + frame[64:]  # its promise
+        forward(link, frame)
+
+    monkeypatch.setattr(Link, "_forward", lose_the_second)
+    cluster, tap = tapped
+    values, manifest, (_, heir, _) = hold_a_long_manifest(cluster, tap, member)
+    with keeper_paused(heir):
+        manifest.let_go()
+        wait_until(lambda: len(set(offsets)) >= 10)
+    assert cluster.json("host", "drain", 0, "--wait", "5m")["cache"]["passed_on"] == len(values)
+    assert offsets.count(offsets[1]) > 1
+
+
+def test_an_inherited_value_does_not_replace_a_later_set(configure, member):
+    cluster = start_members(configure, hosts=2)
+    first, _ = (member(cluster, head) for head in range(2))
+    assert first.set("key", b"earlier")
+    leave(cluster, 0)
+    cluster.tenure("cache", "stay", "--head", 0)
+    wait_until(lambda: first.set("key", b"later"))
+    leave(cluster, 1)
+    assert first.get("key") == b"later"
+
+
+def test_an_heir_that_has_begun_to_leave_copies_nothing(tapped, member):
+    """Its gaps are being zeroed, and given away."""
+    cluster, tap = tapped
+    leaver, heir, other = (member(cluster, head) for head in range(3))
+    values = fill(heir, "own", 1)
+    cluster.tenure("quota", 1, "2MiB")
+    cluster.tenure("quota", 2, 0)
+    values |= fill(leaver, "key", 1)
+    manifest, get = trap_manifest(tap), trap_frame(tap, "letter", struct.pack("<2Q", 3, 1), head=1)
+    mark(cluster, 0)
+    manifest.wait()
+    with keeper_paused(other):  # so that the heir's drain waits
+        cluster.tenure("quota", 2, "none")
+        cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
+        wait_until(lambda: not heir.set("probe", b""))
+        manifest.let_go()
+        assert not get.sprung.wait(1)
+    get.let_go()
+    assert leave(cluster, 0)["passed_on"] == 1 and not missing(other, values)
+
+
+@pytest.mark.release_only
+def test_a_shutdown_passes_on_all_that_does_not_lie_on_a_silent_device(configure, member):
+    """The values chain all blocks together, across both devices."""
+    cluster = start_members(configure, hosts=2, devices=2, size="32MiB")
+    leaver, heir = (member(cluster, head) for head in range(2))
+    values = fill(leaver, "key", 10, 3 * BLOCK // 2 - 1000)
+    cluster.devices[1].stop()
+    assert cluster.tenure("cache", "leave", "--head", 0, "--within", "2s", check=False).returncode == 1
+    wait_until(lambda: heir.stats().values >= 4)  # of the five that have a piece there
+    cluster.devices[1].start()
+    counts = leave(cluster, 0)
+    assert len(missing(heir, values)) == counts["dropped_out_of_reach"] == 10 - counts["passed_on"] <= 2
+
+
+def test_a_drain_wipes_deleted_values_while_it_waits(configure, member, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir, private = member(cluster, 0), member(cluster, 1), open_cache(cluster)
+    assert private.set("secret", SECRET) and leaver.set("key", b"value") and heir.set("own", b"value")
+    with keeper_paused(heir):
+        mark(cluster, 0)
+        wait_until(lambda: not leaver.set("probe", b""))
+        assert SECRET[:64] in bytes_held_by(cluster, 0) and private.delete("secret")
+        wait_until(lambda: SECRET[:64] not in bytes_held_by(cluster, 0))
+
+
+def test_values_that_are_deleted_between_two_keepers_do_not_count_as_dropped(configure, member, open_cache):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir, hasty = member(cluster, 0), member(cluster, 1), open_cache(cluster, shared=True, timeout=2)
+    keys = [*fill(leaver, "key", 30)]
+    assert heir.set("own", b"value")
+    with keeper_paused(heir), (cluster.runtime / "host-0.cache.service").open() as service:
+        drain = ["host", "drain", 0, "--wait", "1s"]
+        wait_until(lambda: "of its 30 shared" in cluster.tenure(*drain, check=False).stdout)
+        fcntl.flock(service, fcntl.LOCK_EX)  # so the keeper makes way, and no other starts
+        wait_until(lambda: cluster.status()["offered"] == 3)
+        hasty.delete_many(keys[10:])
+    counts = cluster.json("host", "drain", 0, "--wait", "5m")["cache"]
+    assert counts["passed_on"] == sum(counts.values()) == 10
+
+
+def test_a_member_inherits_after_a_reboot_though_nobody_has_opened_its_cache(configure, member):
+    cluster = start_members(configure, hosts=2)
+    leaver = member(cluster, 0)
+    values = fill(leaver, "key", 3)
+    cluster.reboot(1)
+    wait_until((cluster.runtime / "host-1.cache.sock").exists)
+    assert leave(cluster, 0)["passed_on"] == 3 and not missing(leaver, values)
+
+
+def test_a_keeper_that_is_stopped_in_order_is_followed_though_nobody_asks(configure, member):
+    cluster = start_members(configure, hosts=2)
+    holder, reader = (member(cluster, head) for head in range(2))
+    values = fill(holder, "key", 3)
+    stop_keeper(holder)()
+    wait_until(lambda: not missing(reader, values), 40)  # an offer lasts for 60 s
 
 
 def test_a_killed_keepers_successor_counts_what_was_lost(configure, member):

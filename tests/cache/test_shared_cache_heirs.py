@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import BLOCK, wait_until
 from keepers import keeper_paused
 from sharing import WAITS_FOR_HOLDERS, spawn_member, start_sharing, trap_frame, trap_manifest
 from values import KIB, MIB, value_of
@@ -119,4 +119,33 @@ def test_a_wrong_size_in_a_manifest_takes_no_memory(configure, open_cache, monke
         cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
         wait_until(lambda: len(offers) > 2)
         status = Path(f"/proc/{heir.stats().keeper_pid}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * KIB < 450 * MIB
+
+
+@pytest.mark.release_only
+def test_a_false_size_of_a_value_to_copy_takes_no_memory(configure, open_cache, monkeypatch):
+    """The parcel of one block becomes one of copies, whose value has 450 blocks."""
+    forward = Link._forward
+
+    def lie(link, frame):
+        if frame[4] == OPS["letter"] and frame[32:48] == struct.pack("<2Q", 5, 6) and len(frame) > 100:
+            blocks = range(450)
+            item = frame[104:128] + struct.pack("<3Q2IQ", 900 * MIB, 0, 0, 0, len(blocks), 0)
+            pieces = [(BLOCK - 1) << 43 | block * BLOCK for block in blocks]
+            manifest = struct.pack("<2I450Q", 0, 450, *blocks) + item + struct.pack("<450Q", *pieces)
+            note = frame[32:72] + struct.pack("<Q", len(manifest)) + frame[80:88] + manifest
+            frame = struct.pack("<I", 24 + len(note)) + frame[4:28] + struct.pack("<I", len(note)) + note
+        forward(link, frame)
+
+    monkeypatch.setattr(Link, "_forward", lie)
+    cluster = configure(hosts=2, size="1GiB", transport="tcp")
+    with contextlib.closing(Wiretap(cluster)) as tap:
+        start_sharing(cluster)
+        leaver, heir = (open_cache(cluster, head, shared=True) for head in range(2))
+        assert leaver.set("key", b"value") and heir.set("own", b"value")
+        get = trap_frame(tap, "letter", struct.pack("<2Q", 900 * MIB, 900 * MIB), head=1)
+        cluster.tenure("host", "drain", 0, "--wait", "0s", check=False)
+        get.wait()
+        status = Path(f"/proc/{heir.stats().keeper_pid}/status").read_text()
+        get.let_go()
         assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * KIB < 450 * MIB

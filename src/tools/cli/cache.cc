@@ -28,7 +28,8 @@ cluster::AgentSocket socket_of(const Common& common, const Flags& flags) {
 int run(const Common& common, const Flags& flags) {
   const cluster::AgentSocket socket = socket_of(common, flags);
   if (!flags.on_demand) log_without_waiting();  // one on demand writes to a file
-  cache::run_keeper(socket, flags.on_demand);
+  const bool is_member = flags.host && cluster::load_config(common.dir).host(*flags.host).share_cache;
+  cache::run_keeper(socket, flags.on_demand, is_member);
   return 0;
 }
 

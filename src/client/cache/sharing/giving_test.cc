@@ -213,6 +213,92 @@ TEST(Manifest, RefusesValuesThatArePrivateOrOverlapOrLieOutside) {
     EXPECT_FALSE(reads([piece](Heirloom& second) { second.pieces = {piece}; }));
 }
 
+TEST(Manifest, RefusesABlockThatIsListedTwice) {
+  EXPECT_TRUE(Manifest::read(Manifest{1, {7, 8}}.write({}), {}));
+  EXPECT_FALSE(Manifest::read(Manifest{1, {7, 7}}.write({}), {}));
+}
+
+struct Adoption : testing::Test {
+  Store::Adoption adopt() {
+    const BlockId id = heir.store->add_block([](BlockId) { return Permit{.block = 99, .era = 1}; }).value();
+    return heir.store->adopt(value, [id](BlockId) { return id; });
+  }
+  uint64_t size() const { return heir.index->find(value.name, 1s).value_or(Location()).size; }
+
+  TestHolder heir;
+  const Instant now = Instant::clock::now();
+  Heirloom value{.name = TestHolder::shared_name("key"),
+                 .size = 10,
+                 .digest = 77,
+                 .used = now,
+                 .pieces = {ValuePiece(BlockId{}, 0, 10)},
+                 .set_at = now - 1min};
+};
+
+TEST_F(Adoption, KeepsTheValueThatWasSetLater) {
+  ASSERT_TRUE(heir.put(value.name, 20));
+  EXPECT_EQ(adopt(), Store::Adoption::kOutdated);
+  EXPECT_EQ(size(), 20U);
+  value.set_at = now + 1min;
+  EXPECT_EQ(adopt(), Store::Adoption::kAdopted);
+  EXPECT_EQ(size(), 10U);
+}
+
+TEST_F(Adoption, LeavesASetThatIsUnderWayAlone) {
+  const EntryRef set = heir.store->reserve(value.name, 20).value();
+  const EntryRef copy = heir.store->reserve_over_older(value, now).value();
+  EXPECT_FALSE(heir.store->finish_heirloom(heir.index->locate(copy).value(), value, value.digest));
+  heir.store->abandon(copy, Store::Stores::kNone);
+  EXPECT_EQ(adopt(), Store::Adoption::kOutdated);
+  heir.finish(set);
+  EXPECT_EQ(size(), 20U);
+}
+
+TEST_F(Adoption, TakesNothingThatHasExpiredByItsGiversRule) {
+  value.life = 30s;
+  value = Manifest::read(Manifest{1, {99}, {value}}.write(now), now).value().values.at(0);
+  EXPECT_EQ(adopt(), Store::Adoption::kOutdated);
+  value.life = 1h;
+  EXPECT_EQ(adopt(), Store::Adoption::kAdopted);
+}
+
+TEST_F(Adoption, KeepsAnAgeThatIsGreaterThanTheMachines) {
+  value.used = Instant() - 24h * 30;
+  ASSERT_EQ(adopt(), Store::Adoption::kAdopted);
+  EXPECT_LT(std::chrono::abs(heir.store->oldest_use() - value.used), 10ms);
+}
+
+TEST(Giving, PassesOverAnHeirWhoseIndexIsFull) {
+  Leaver leaver;
+  leaver.fill(100, [] { return 1000; });
+  const Head roomy{2};
+  Bids bids(1, 1);
+  bids.begin_round({{{kHeir, {true, true}}, {roomy, {true, true}}}, true});
+  bids.note_bid(kHeir, Terms::read(Terms{.bid = {.devices = 1, .room = 9}, .links = 199}.write()));
+  bids.note_bid(roomy, Terms::read(Terms{.bid = {.devices = 1, .load = 50, .room = 9}, .links = 200}.write()));
+  EXPECT_EQ(leaver.choose(bids).value().heir, roomy);
+}
+
+TEST(Giving, LeavesOnlyTheValuesOfAForsakenBlockBehind) {
+  Leaver leaver;
+  leaver.fill(3, [] { return kBlockBytes * 9 / 10; });
+  std::vector<Stock::Way> ways{{1}, {1}, {}};
+  EXPECT_TRUE(Stock(*leaver.index, ways).lots().empty());
+  ways[2].is_forsaken = true;
+  Stock stock(*leaver.index, ways);
+  EXPECT_THAT(stock.lots().at(0).blocks, testing::ElementsAre(BlockId{0}, BlockId{1}));
+  EXPECT_THAT(stock.obstacles(), testing::ElementsAre(BlockId{2}));
+}
+
+TEST(Giving, EvictsASeveredValueBeforeItsBytesAreZeroed) {
+  Leaver leaver;
+  leaver.fill(2, [] { return kBlockBytes * 9 / 10; });
+  const BlockId block{};
+  leaver.store->seal({&block, 1}, kHeir);
+  leaver.store->unseal(block, leaver.supply.held.at(block));
+  EXPECT_TRUE(leaver.index->find(leaver.names[0], 1s) && !leaver.index->find(leaver.names[1], 1s));
+}
+
 // The rounds after which nothing more is hoped for, up to an hour's.
 int rounds_of_hope(Census::Member member) {
   Bids bids(1, 1);
