@@ -653,7 +653,7 @@ def test_an_heir_that_has_begun_to_leave_copies_nothing(tapped, member):
         wait_until(lambda: not heir.set("probe", b""))
         manifest.let_go()
         assert not get.sprung.wait(1)
-    get.let_go()
+    tap.traps.remove(get)
     assert leave(cluster, 0)["passed_on"] == 1 and not missing(other, values)
 
 

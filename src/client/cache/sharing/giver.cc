@@ -156,6 +156,8 @@ Giver::Outlook Giver::give_more(Haste haste) {
                         parts_.store.has_shared_writers() || bids_->has_hope(stock_->lots());
   const bool may_have_had_room = !stock_->obstacles().empty() || bids_->has_lost_hope(stock_->lots());
   if (stock_is_old_ || (!has_hope && !is_fresh)) stock_.reset();
+  // Other hosts' values may displace some of this one's until the wait ends.
+  for (Share& share : shares_ | std::views::values) share.is_confirmed &= !has_hope;
   if (has_hope || !is_fresh) return Outlook::kOpen;
   return unless_shares_are_open(may_have_had_room ? Outlook::kOutOfReach : Outlook::kNoRoom);
 }

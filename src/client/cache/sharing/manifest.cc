@@ -20,7 +20,8 @@ struct Item {
   uint64_t digest = 0;
   Duration idle{};
   uint32_t is_erased : 1 = 0;
-  uint32_t life : 31 = 0;  // in NamespaceRules::kAgeUnit
+  uint32_t has_tag : 1 = 0;  // which comes before them
+  uint32_t life : 30 = 0;  // in NamespaceRules::kAgeUnit
   uint32_t pieces = 0;
   Duration age{};
 };
@@ -86,9 +87,10 @@ Bytes Manifest::write(Instant now) const {
   append(bytes, bytes_of_all(blocks));
   for (const Heirloom& value : values) {
     append(bytes, bytes_of(Item{value.name, value.size, value.digest,
-                                std::max<Duration>(now - value.used, 0s), value.is_erased ? 1U : 0U,
+                                std::max<Duration>(now - value.used, 0s), value.is_erased ? 1U : 0U, value.tag != 0 ? 1U : 0U,
  static_cast<uint32_t>(value.life / NamespaceRules::kAgeUnit),
                                 static_cast<uint32_t>(value.pieces.size()), now - value.set_at}));
+    if (value.tag != 0) append(bytes, bytes_of(value.tag));
     append(bytes, bytes_of_all(value.pieces));
   }
   return bytes;
@@ -108,6 +110,7 @@ std::optional<Manifest> Manifest::read(ByteView bytes, Instant now, Duration dou
         Heirloom{item.name, item.size, item.digest, now - item.idle, item.is_erased != 0});
     value.set_at = now - doubt - std::clamp<Duration>(item.age, 0s, kLongestIdle);
     value.life = int64_t{item.life} * NamespaceRules::kAgeUnit;
+    for (const uint64_t tag : read_all<uint64_t>(take(bytes, item.has_tag * sizeof value.tag))) value.tag = tag;
     uint64_t room = 0;
     for (const ValuePiece piece : read_all<ValuePiece>(take(bytes, item.pieces * sizeof(ValuePiece)))) {
       if (raw(piece.block()) >= front.blocks || piece.offset() + piece.length() > kBlockBytes)

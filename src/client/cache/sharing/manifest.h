@@ -121,7 +121,9 @@ struct Heirloom {
   bool is_erased = false;  // since it was listed, so its bytes are the heir's to wipe
   absl::InlinedVector<ValuePiece, 2> pieces;
   Instant set_at{};
-  Duration life{};  // its namespace's greatest age at the giver, if any. A keeper of 0.6.0 must not be sent one
+  // A keeper of 0.6.0 must be sent neither.
+  Duration life{};   // its namespace's greatest age at the giver, if any
+  uint64_t tag = 0;  // which tells its namespace from others with the same id, if known
 };
 
 // A parcel's contents. Its pieces' blocks are places in `blocks`.

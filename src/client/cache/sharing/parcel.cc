@@ -356,7 +356,10 @@ void Parcel::send_manifest() {
   Manifest manifest = parts_.store.describe(sealed_.values, blocks_);
   manifest.offers = offers_;
   if (is_of_copies()) std::erase_if(manifest.values, [](const Heirloom& value) { return value.is_erased; });
-  for (Heirloom& value : manifest.values) value.life = choice_.heir_is_old ? 0s : value.life;
+  for (Heirloom& value : choice_.heir_is_old ? std::span(manifest.values) : std::span<Heirloom>()) {
+    value.life = 0s;
+    value.tag = 0;
+  }
   listed_ = sealed_.values.size();
   enter(Stage::kGiven);
   manifest_ = manifest.write(entered_at_);
