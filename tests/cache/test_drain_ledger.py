@@ -125,23 +125,16 @@ def test_every_value_that_is_gone_after_drains_has_a_cause(configure, open_cache
     gone = {key: value for key, value in ledger.values.items() if not ledger.hits(stayers[0], key)}
     stats = [cache.stats() for cache in caches]
     assert not missed and len(gone) <= sum(each.evictions for each in stats)
-    # Only whole blocks move, and the fewest that are worth severing small values for are two.
-    unusable = BLOCK if sizes == WHOLE_BLOCKS else 2 * BLOCK + largest
-    assert not gone or all(capacities[head] - stats[head].value_bytes < unusable for head in stayers)
+    assert not gone or all(capacities[head] - stats[head].value_bytes < largest for head in stayers)
 
     def older_bytes(head, than):
         kept = (value for key, value in ledger.values.items() if key not in gone and holders[key] == head)
         return sum(value.size for value in kept if value.ended + CLEARLY_OLDER < than.began)
 
-    severed = dict.fromkeys(leavers, 0)
     for key, value in gone.items():
         # An older one may have fitted a gap.
         heads = stayers if value.head in leavers else [value.head]
-        if not any(older_bytes(head, value) < 2 * max(SMALL) for head in heads):
-            assert value.head in leavers and sizes == SMALL, key
-            severed[value.head] += value.size
-    # An heir evicts for a whole parcel at once, and a second drain may come between two parcels.
-    assert leaving > 1 or max(severed.values()) < unusable
+        assert any(older_bytes(head, value) < 2 * max(SMALL) for head in heads), key
     for head, counts in said.items():
         assert stats[head].evictions <= counts["dropped_without_room"] <= len(gone)
         assert counts["dropped_out_of_reach"] == 0

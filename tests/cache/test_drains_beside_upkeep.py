@@ -246,13 +246,6 @@ def await_listening(cluster, open_cache, head):
     wait_until(lambda: cache.set("again", b"value"))
 
 
-def restart_full_heir(cluster, heir):
-    """Its next keeper knows of no capacity until the user is back, and would take the other values."""
-    cluster.tenure("quota", 1, 2 * BLOCK)
-    restart_keeper(cluster, heir)
-    cluster.tenure("quota", 1, "none")
-
-
 @contextlib.contextmanager
 def drain_held_after_one_value(cluster, open_cache):
     """Host 1 has taken one of host 0's three values, and the others wait for host 2, which is paused."""
@@ -283,7 +276,7 @@ def test_only_what_an_heir_still_holds_counts_as_passed_on(configure, open_cache
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: not cluster.host(1)["workers"])
         elif fault == "restarted":
-            restart_full_heir(cluster, heir)
+            restart_keeper(cluster, heir)
         else:
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: (stats := heir.stats()) and stats.keeper_pid != pid)
@@ -297,7 +290,7 @@ def test_only_what_an_heir_still_holds_counts_as_passed_on(configure, open_cache
 def test_what_an_heir_loses_after_its_keepers_restart_does_not_count_as_passed_on(configure, open_cache):
     cluster = start_members(configure)
     with drain_held_after_one_value(cluster, open_cache) as (_, heir):
-        restart_full_heir(cluster, heir)
+        restart_keeper(cluster, heir)
         cluster.tenure("fence", 1)
         await_loss(cluster, 1)
         await_listening(cluster, open_cache, 1)

@@ -194,8 +194,7 @@ def test_gets_hit_while_heirs_at_their_quotas_copy_the_values(configure, member,
 
 
 @pytest.mark.release_only
-def test_a_large_host_with_a_deadline_gives_blocks_to_heirs_at_their_quotas(configure, member):
-    """It has too many to copy them all. A device's part of a quota refuses many of the gives at first."""
+def test_a_large_host_with_a_deadline_costs_heirs_at_their_quotas_only_older_values(configure, member):
     cluster = start_members(configure, devices=3)
     leaver, *heirs = (member(cluster, head) for head in range(3))
     keys = [[f"{head}-{number}" for number in range(count)] for head, count in enumerate([700, 400, 400])]
@@ -206,7 +205,7 @@ def test_a_large_host_with_a_deadline_gives_blocks_to_heirs_at_their_quotas(conf
     assert all(leaver.set(key, bytes(BLOCK)) for key in keys[0])
     assert leave(cluster, 0)["passed_on"] == 700
     logs = [(cluster.runtime / f"host-{head}.cache.log").read_text() for head in range(3)]
-    assert "gave head" in logs[0] and not any("as asked" in log for log in logs)
+    assert not any("as asked" in log for log in logs)
     assert all(heirs[0].exists_many(keys[0])) and sum(heirs[0].exists_many(keys[1] + keys[2])) == 100
 
 
@@ -263,10 +262,7 @@ def test_an_heirs_next_keeper_copies_what_the_last_could_not(tapped, member, how
     assert leave(cluster, 0)["passed_on"] == 1 and other.get("key") == SECRET
 
 
-OLD_BID = [pytest.mark.long, pytest.mark.xfail(reason="bids do not age", strict=False)]
-
-
-@pytest.mark.parametrize("bids_again", [True, pytest.param(False, marks=OLD_BID)])
+@pytest.mark.parametrize("bids_again", [True, False])
 def test_a_host_that_chose_its_heir_before_another_left_chooses_again(configure, member, bids_again):
     cluster = configure(hosts=4, transport="tcp")
     with contextlib.closing(Wiretap(cluster)) as tap:
@@ -316,7 +312,7 @@ def test_heirs_at_their_quotas_give_up_the_oldest_values_among_them(configure, m
     values = fill(heirs[0], "warm-0", 4, BLOCK) | fill(heirs[1], "warm-1", 4, BLOCK)
     values |= fill(leaver, "hot", 7, BLOCK)
     leave(cluster, 0)
-    assert len(missing(heirs[0], values)) <= 1  # parcels have two blocks
+    assert not missing(heirs[0], values)
 
 
 def test_heirs_at_their_quotas_on_several_devices_evict_only_for_what_they_get(configure, member):
