@@ -191,7 +191,8 @@ uint64_t IndexEditor::spare_links() {
   struct statvfs folder {};
   const bool has_limit = fstatvfs(index_.descriptor_.get(), &folder) == 0 && folder.f_blocks > 0;
   const uint64_t values =
-      has_limit ? folder.f_bavail * folder.f_frsize / (sizeof(IndexEntry) + 2 * sizeof(PieceLink)) : kMaxEntries;
+      has_limit ? folder.f_bavail * folder.f_frsize / (sizeof(IndexEntry) + 2 * sizeof(PieceLink))
+                : kMaxEntries;
   // Each table has memory up to the end of its step.
   const auto growth = [steps = values / kStep](uint64_t used, uint64_t most, uint64_t for_each_value) {
     return beyond(std::min(((used + kStep - 1) / kStep + steps * for_each_value) * kStep, most), used);

@@ -23,7 +23,8 @@ bool is_a_users_file(const std::filesystem::path& agent_socket, const std::files
   struct stat file {};
   if (lstat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return false;
   struct stat folder {};
-  if (stat(absolute(path).parent_path().c_str(), &folder) == 0 && (folder.st_mode & S_ISVTX) == 0) return true;
+  if (stat(absolute(path).parent_path().c_str(), &folder) == 0 && (folder.st_mode & S_ISVTX) == 0)
+    return true;
   if (file.st_uid == 0 || file.st_uid == geteuid()) return true;
   struct stat agent {};
   if (stat(agent_socket.c_str(), &agent) != 0) return false;

@@ -33,7 +33,8 @@ inline std::filesystem::path keeper_file(std::filesystem::path agent_socket, con
 
 // Whoever may join the agent may use the cache.
 void share_like(const std::filesystem::path& agent_socket, const std::filesystem::path& path);
-// Whether it is a plain file of an account that may join the agent. In a folder like /tmp, anybody can make one.
+// Whether it is a plain file of an account that may join the agent. In a folder like /tmp, anybody can make
+// one.
 bool is_a_users_file(const std::filesystem::path& agent_socket, const std::filesystem::path& path);
 // Makes an empty file that is shared from its first moment, since another account may be starting a keeper
 // too. It does nothing if the file is there, or cannot be made so.

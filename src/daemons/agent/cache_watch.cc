@@ -32,7 +32,9 @@ void CacheWatch::look(bool in_use) {
   }
 }
 
-bool CacheWatch::has_left() const { return is_a_users_file(agent_socket_, keeper_file(agent_socket_, "leaving")); }
+bool CacheWatch::has_left() const {
+  return is_a_users_file(agent_socket_, keeper_file(agent_socket_, "leaving"));
+}
 
 bool CacheWatch::needs_keeper() const try {
   if (missing_looks_ == 0 || missing_looks_ % kMostSilentLooks != 0) return false;
@@ -44,7 +46,8 @@ bool CacheWatch::needs_keeper() const try {
 }
 
 std::string CacheWatch::problem() const {
-  if (has_left()) return "it has left the cache, so every set fails; reboot it, or run `tenure cache stay` there";
+  if (has_left())
+    return "it has left the cache, so every set fails; reboot it, or run `tenure cache stay` there";
   if (silent_looks_ <= kMostSilentLooks) return "";
   return is_missing_ ? "its cache is in use, but no keeper serves it; start or restart `tenure cache` there"
                      : "its cache's keeper does not answer, so every set fails; resume or restart `tenure "

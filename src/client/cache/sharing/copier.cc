@@ -56,8 +56,7 @@ void fetch_copies(Worker& worker, Switchboard& board, Head giver, Era via, std::
   for (uint64_t room = 0; lines && !copies.empty();) {
     size_t count = 0;
     uint64_t bytes = 0;
-    while (count < copies.size() && bytes < kBytesAtOnce)
-      bytes += copies[count++].room.size;
+    while (count < copies.size() && bytes < kBytesAtOnce) bytes += copies[count++].room.size;
     if (!buffer || bytes > room) buffer = std::make_unique_for_overwrite<std::byte[]>(room = bytes);
     lines->begin({kPatience, kTimeout, interrupted});
     const std::map<Era, size_t> prompt = lines->standing().prompt;

@@ -275,7 +275,8 @@ TEST(Giving, PassesOverAnHeirWhoseIndexIsFull) {
   Bids bids(1, 1);
   bids.begin_round({{{kHeir, {true, true}}, {roomy, {true, true}}}, true});
   bids.note_bid(kHeir, Terms::read(Terms{.bid = {.devices = 1, .room = 9}, .links = 199}.write()));
-  bids.note_bid(roomy, Terms::read(Terms{.bid = {.devices = 1, .load = 50, .room = 9}, .links = 200}.write()));
+  bids.note_bid(roomy,
+                Terms::read(Terms{.bid = {.devices = 1, .load = 50, .room = 9}, .links = 200}.write()));
   EXPECT_EQ(leaver.choose(bids).value().heir, roomy);
 }
 

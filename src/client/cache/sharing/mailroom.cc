@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kCensusLasts = 500ms;
 constexpr size_t kMostPublishedAtOnce = 16 * kMostHintsAtOnce;  // in a few round trips, and 2 MiB of buckets
-constexpr size_t kMostArrivals = 4096;  // their senders repeat the rest
+constexpr size_t kMostArrivals = 4096;                          // their senders repeat the rest
 
 // Without those that one device shows to be drained or not attached.
 std::vector<Head> those_that_may_claim(Lines& lines, std::vector<Head> heads) {

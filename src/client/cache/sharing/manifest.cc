@@ -21,7 +21,7 @@ struct Item {
   Duration idle{};
   uint32_t is_erased : 1 = 0;
   uint32_t has_tag : 1 = 0;  // which comes before them
-  uint32_t life : 30 = 0;  // in NamespaceRules::kAgeUnit
+  uint32_t life : 30 = 0;    // in NamespaceRules::kAgeUnit
   uint32_t pieces = 0;
   Duration age{};
 };
@@ -60,13 +60,14 @@ Terms Terms::read(ByteView note) {
   note = note.subspan(sizeof bid);
   return {bid, read_all<HeirsEra>(take(note, bid.eras * sizeof(HeirsEra))),
           read_all<Fate>(take(note, bid.fates)), read_all<HeirsCapacity>(note),
- number_after(note, sizeof(HeirsCapacity))};
+          number_after(note, sizeof(HeirsCapacity))};
 }
 
 BlockCount Terms::takes(BlockCount blocks, const BytesBySpace& spaces, uint64_t needed_links) const {
   BlockCount fitting = std::min<BlockCount>(blocks, bid.room);
   const auto fit = [&](uint64_t needed, uint64_t left) {
-    if (needed > left) fitting = std::min(fitting, left / ((needed - 1) / std::max<BlockCount>(blocks, 1) + 1));
+    if (needed > left)
+      fitting = std::min(fitting, left / ((needed - 1) / std::max<BlockCount>(blocks, 1) + 1));
   };
   for (const HeirsCapacity& capacity : capacities) {
     if (spaces.contains(capacity.space)) fit(spaces.at(capacity.space), capacity.left);
@@ -86,10 +87,11 @@ Bytes Manifest::write(Instant now) const {
   Bytes bytes = copy_of(bytes_of(Front{offers, static_cast<uint32_t>(blocks.size())}));
   append(bytes, bytes_of_all(blocks));
   for (const Heirloom& value : values) {
-    append(bytes, bytes_of(Item{value.name, value.size, value.digest,
-                                std::max<Duration>(now - value.used, 0s), value.is_erased ? 1U : 0U, value.tag != 0 ? 1U : 0U,
- static_cast<uint32_t>(value.life / NamespaceRules::kAgeUnit),
-                                static_cast<uint32_t>(value.pieces.size()), now - value.set_at}));
+    append(bytes,
+           bytes_of(Item{value.name, value.size, value.digest, std::max<Duration>(now - value.used, 0s),
+                         value.is_erased ? 1U : 0U, value.tag != 0 ? 1U : 0U,
+                         static_cast<uint32_t>(value.life / NamespaceRules::kAgeUnit),
+                         static_cast<uint32_t>(value.pieces.size()), now - value.set_at}));
     if (value.tag != 0) append(bytes, bytes_of(value.tag));
     append(bytes, bytes_of_all(value.pieces));
   }
@@ -110,7 +112,8 @@ std::optional<Manifest> Manifest::read(ByteView bytes, Instant now, Duration dou
         Heirloom{item.name, item.size, item.digest, now - item.idle, item.is_erased != 0});
     value.set_at = now - doubt - std::clamp<Duration>(item.age, 0s, kLongestIdle);
     value.life = int64_t{item.life} * NamespaceRules::kAgeUnit;
-    for (const uint64_t tag : read_all<uint64_t>(take(bytes, item.has_tag * sizeof value.tag))) value.tag = tag;
+    for (const uint64_t tag : read_all<uint64_t>(take(bytes, item.has_tag * sizeof value.tag)))
+      value.tag = tag;
     uint64_t room = 0;
     for (const ValuePiece piece : read_all<ValuePiece>(take(bytes, item.pieces * sizeof(ValuePiece)))) {
       if (raw(piece.block()) >= front.blocks || piece.offset() + piece.length() > kBlockBytes)

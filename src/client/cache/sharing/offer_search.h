@@ -24,8 +24,8 @@ class OfferSearch {
   OfferSearch(const OfferSearch&) = delete;
   ~OfferSearch() { stop_(); }
 
-  // The next offer, if it has come. Until that claim is kept, the next keeper can have it. The worker does not
-  // accept in the eras that are `awaited`.
+  // The next offer, if it has come. Until that claim is kept, the next keeper can have it. The worker does
+  // not accept in the eras that are `awaited`.
   std::optional<Claim> step(std::span<const Era> awaited);
   // There is none left if an accept has found none while the devices answered many readings in a row. A
   // timeout would not say whether it had been able to look.

@@ -54,7 +54,8 @@ bool wipe(Worker& worker, std::span<const PermitRun> runs, const std::stop_token
 }
 
 // False if the claim is still this worker's.
-bool give(Worker& worker, Claim& claim, Head head, const std::string& tag, Duration lifetime, const std::stop_token& stop) {
+bool give(Worker& worker, Claim& claim, Head head, const std::string& tag, Duration lifetime,
+          const std::stop_token& stop) {
   const uint64_t era = claim.permit(0).era;
   try {
     claim.give(raw(head), tag, kDefaultTimeout, lifetime);
@@ -89,7 +90,7 @@ Parcel::Parcel(const Parts& parts, Bids::Choice choice, bool forsakes)
     : parts_(parts),
       choice_(std::move(choice)),
       ticket_(uint64_t{randombytes_random()} << 32 | randombytes_random() | 1),
- severing_(forsakes ? CacheEvent::kLost : CacheEvent::kAskedBack) {
+      severing_(forsakes ? CacheEvent::kLost : CacheEvent::kAskedBack) {
   for (const BlockId id : choice_.lot.blocks) blocks_[id] = parts_.holder.permit(id);
   for (const EntryRef value : choice_.copies) {
     parts_.index.for_each_piece(parts_.index.entry(value.id()), [this](ValuePiece piece) {
@@ -138,8 +139,8 @@ void Parcel::enter(Stage stage) {
 }
 
 void Parcel::post_part(uint64_t offset, uint64_t bytes) {
-  Bytes note = copy_of(bytes_of(
-      ManifestPart{.dated_at = entered_at_, .promise = promise_, .offset = offset, .total = manifest_.size()}));
+  Bytes note = copy_of(bytes_of(ManifestPart{
+      .dated_at = entered_at_, .promise = promise_, .offset = offset, .total = manifest_.size()}));
   append(note, ByteView(manifest_).subspan(offset, bytes));
   post(choice_.heir, std::move(note));
 }
@@ -285,7 +286,7 @@ void Parcel::begin_give() {
 // A keeper of 0.6.0 counts on an offer's end to be rid of one whose giver has died.
 void Parcel::ship_to_heir(std::vector<PermitRun> dirty, bool renews) {
   const Destination to{choice_.heir, tag_of_parcel(ticket_),
-                   choice_.heir_is_old ? kDefaultOfferLifetime : kParcelLifetime};
+                       choice_.heir_is_old ? kDefaultOfferLifetime : kParcelLifetime};
   giving_ = std::async([this, dirty = std::move(dirty), renews, to] {
     return ship(parts_.worker, std::move(claims_), dirty, renews, to, stop_.get_token());
   });
@@ -392,7 +393,7 @@ void Parcel::abandon() {
 
 void Parcel::end(Outcome outcome) {
   if (outcome == Outcome::kReceived) parts_.store.forget(sealed_.values);
-  if (stage_ >= Stage::kSealed && !is_of_copies()) 
+  if (stage_ >= Stage::kSealed && !is_of_copies())
     parts_.store.end_seal(ids(), outcome == Outcome::kReceived ? severing_ : CacheEvent::kLost);
   outcome_ = outcome;
   enter(Stage::kEnded);

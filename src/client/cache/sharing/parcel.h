@@ -144,9 +144,9 @@ class Parcel {
   uint32_t first_offers_ = 0;  // to that one
   int redirections_ = 0;
   Store::Sealed sealed_;
-  Bytes manifest_;         // as of entered_at_
+  Bytes manifest_;       // as of entered_at_
   uint32_t listed_ = 0;  // its values, but for the erased
-  uint64_t sent_ = 0;      // this and the next are of its bytes
+  uint64_t sent_ = 0;    // this and the next are of its bytes
   uint64_t received_ = 0;
   int stalled_ = 0;  // rounds in which the heir has answered, and received no more
   Outcome outcome_{};
