@@ -636,20 +636,17 @@ def test_an_heir_that_has_begun_to_leave_copies_nothing(tapped, member):
     """Its gaps are being zeroed, and given away."""
     cluster, tap = tapped
     leaver, heir, other = (member(cluster, head) for head in range(3))
-    values = fill(heir, "own", 1)
+    values = fill(heir, "own", 1) | fill(other, "other", 1) | fill(leaver, "key", 1)
     cluster.tenure("quota", 1, "2MiB")
-    cluster.tenure("quota", 2, 0)
-    values |= fill(leaver, "key", 1)
     manifest, get = trap_manifest(tap), trap_frame(tap, "letter", struct.pack("<2Q", 3, 1), head=1)
-    mark(cluster, 0)
-    manifest.wait()
-    with keeper_paused(other):  # so that the heir's drain waits
-        cluster.tenure("quota", 2, "none")
+    with keeper_paused(other):  # so the leaver turns to the heir, whose own drain then waits
+        mark(cluster, 0)
+        manifest.wait()
         cluster.tenure("host", "drain", 1, "--wait", "0s", check=False)
         wait_until(lambda: not heir.set("probe", b""))
         manifest.let_go()
         assert not get.sprung.wait(1)
-    tap.traps.remove(get)
+        tap.traps.remove(get)
     assert leave(cluster, 0)["passed_on"] == 1 and not missing(other, values)
 
 
@@ -726,6 +723,23 @@ def test_a_killed_keepers_successor_counts_what_was_lost(configure, member):
         os.kill(keeper, signal.SIGKILL)
         wait_until(lambda: (stats := leaver.stats()) and stats.keeper_pid != keeper)
     counts = cluster.json("host", "drain", 0)["cache"]
+    assert counts["dropped_out_of_reach"] == sum(counts.values()) == 30
+
+
+def test_the_drain_of_a_host_that_has_crashed_in_it_ends_and_counts_what_was_lost(configure, member):
+    cluster = start_members(configure, hosts=2)
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    fill(leaver, "key", 30)
+    fill(heir, "own", 1)
+    with keeper_paused(heir):
+        drain = ["host", "drain", 0, "--wait", "1s"]
+        wait_until(lambda: "of its 30 shared" in cluster.tenure(*drain, check=False).stdout)
+        keeper = leaver.stats().keeper_pid
+        leaver.close()
+        cluster.agents[0].kill()
+        os.kill(keeper, signal.SIGKILL)
+    cluster.tenure("fence", 0)
+    counts = cluster.json("host", "drain", 0, "--wait", "20s")["cache"]
     assert counts["dropped_out_of_reach"] == sum(counts.values()) == 30
 
 

@@ -150,6 +150,7 @@ void IndexEditor::add_owner(NamespaceId space, const SpaceIdentity& identity, Sp
   IndexEntry& entry = index_.entry(id);
   expect_sound(raw(id) < index_.entries_used() && (entry.state & (state::kReader - 1)) == 0);
   index_.header().unused_entries = entry.next;
+  --unused_.entries;
   entry.space = identity.id;
   entry.size = identity.tag;
   entry.piece = std::bit_cast<ValuePiece>(raw(identity.id) ^ identity.tag);

@@ -24,6 +24,12 @@ Task<DrainReports> read_drain_reports(control::Operator& pool, const control::Po
   co_return reports;
 }
 
+DrainReport cut_short(DrainReport report) {
+  report.shared.out_of_reach = beyond(report.had, uint64_t{report.passed_on} + report.shared.without_room);
+  ++report.host_drains;
+  return report;
+}
+
 DrainCost cost_of_host_drain(const DrainReport& report) {
   if (report.host_drains == 0) return {};
   if (report.is_leaving()) {

@@ -18,6 +18,8 @@ struct DrainCost {
   std::string sentences;  // each with a space before it
 };
 
+// For a drain whose keeper has died, with the values that it had left.
+DrainReport cut_short(DrainReport report);
 DrainCost cost_of_host_drain(const DrainReport& report);
 DrainCost cost_of_device_drain(const DrainReports& before, const DrainReports& after,
                                const control::PoolStatus& status);
