@@ -90,6 +90,26 @@ def test_a_get_returns_no_bytes_that_failed_their_digest(configure, open_cache, 
         assert (cache.get("key"), flips) == (b"value of the key", [])
 
 
+def test_a_get_does_not_blame_the_holder_for_its_own_threads_pause(configure, open_cache):
+    cluster, keys = start_members(configure, hosts=2, transport="tcp"), [f"key-{n}" for n in range(20_000)]
+    assert all(open_cache(cluster, shared=True).set_many((key, bytes(3000)) for key in keys))
+    asker = spawn_member(cluster, 1, timeout=10)
+    missed = asker.execute(f"""
+import ctypes, threading
+
+def keep_the_gil():
+    for _ in range(8):
+        time.sleep(0.05)
+        ctypes.PyDLL(None).usleep(1_200_000)
+
+buffers, result = [bytearray(3000) for _ in range({len(keys)})], 0
+(thread := threading.Thread(target=keep_the_gil)).start()
+while thread.is_alive():
+    result += cache.get_many_into({keys}, buffers).count(None)
+""")
+    assert missed == 0
+
+
 def test_a_paused_device_hides_none_of_a_holders_values_on_another(configure, open_cache):
     cluster, keys = (
         start_members(configure, hosts=2, devices=2, size="16MiB"),
