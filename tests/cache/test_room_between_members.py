@@ -88,6 +88,19 @@ def test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit
     assert old_keeper in (None, busy.stats().keeper_pid, idle.stats().keeper_pid)
 
 
+def test_a_writer_asks_for_no_room_that_other_hosts_have_of_its_limit(cluster, open_cache):
+    idle, busy = (open_cache(cluster, head, shared=True) for head in (1, 0))
+    limited = [open_cache(cluster, head, namespace="limited", shared=True) for head in (0, 2)]
+    cluster.tenure("namespace", "set", "limited", "--limit", f"{BLOCKS // 4 * 2}MiB")
+    keys = fill(idle, "cold", BLOCKS // 4)
+    time.sleep(2)
+    fill(limited[1], "first", BLOCKS // 4)
+    fill(busy, "warm", BLOCKS // 2)
+    fill(limited[0], "second", BLOCKS // 8)
+    flood(limited[0], 2)
+    assert all(idle.exists_many(keys))
+
+
 def test_a_waiting_job_gets_none_of_the_room_that_members_would_give_each_other(cluster, open_cache):
     busy, idle = (open_cache(cluster, head, shared=True) for head in range(2))
     job, done = cluster.connect(2), threading.Event()

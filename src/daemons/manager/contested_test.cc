@@ -34,6 +34,12 @@ TEST_F(FullPool, IsContestedWhileAJobWaitsThoughItHasItsShare) {
   EXPECT_FALSE(is_contested());
 }
 
+TEST_F(FullPool, IsContestedByAJobThatWaitsJustAfterARelease) {
+  job.release_if([first = true](PoolBlock /*block*/) mutable { return std::exchange(first, false); });
+  EXPECT_FALSE(job.claim({.blocks = 4, .wait = true}, 600ms));
+  EXPECT_TRUE(is_contested());
+}
+
 TEST_F(FullPool, IsNotContestedByAClaimThatSoMuchRoomCannotServe) { EXPECT_FALSE(is_contested_by(500)); }
 
 TEST_F(FullPool, IsNotContestedByAWorkerThatGivesBack) {
