@@ -13,7 +13,7 @@
 | No letters at all | Built. A writer waited 250 ms for idle hosts, and kept only 26 to 225 of its 600 newest values |
 | Evict only after a round | Built. It halved a lone writer's speed. So for 20 ms after a round, the coldest host's sets evict directly |
 | Rounds that wait for every device, in two flights | Built first. One device 20 ms away cut a writer from 160 to 43 MiB/s |
-| One flight, and only sweeps wait for a slow device | **Chosen** |
+| One flight, and only sweeps wait for a slow device | **Chosen.** Beside such a device, 144 MiB/s against 160 in 0.6.0. With devices alike, 1,105 against 1,075. Each is one run, of one writer over TCP on five busy cores |
 | Act on the first answer of any device | Rejected by reading: equal devices would be chosen by chance, and each host could be a step behind in every pool. Sparing only a device that is twice as slow keeps the exact bound where devices are alike |
 
 The first version, on four cores of a busy machine, with three devices and a limit of 64 MiB. These are medians of three runs.

@@ -6,4 +6,4 @@
 
 **Fix.** Stakes go to every device, and idle keepers sweep. [Keeping limits and floors across hosts](../rules-across-hosts.md) has the costs.
 
-**Test.** `test_a_limit_holds_after_a_fence_and_a_pause`.
+**Test.** `tests/cache/test_namespace_history.py`.
