@@ -79,6 +79,16 @@ def test_names_with_one_id_have_their_own_capacities(member):
     assert [sum(cache.exists_many(keys)) for cache in caches] == [8, 16]
 
 
+def test_names_with_one_id_stay_apart_at_an_heir(cluster, member):
+    at_heir = [member(1, name) for name in TWINS]
+    fill(at_heir[1], ["own"])  # so the hosts give the id to different names
+    for name in TWINS:
+        fill(member(0, name))
+    assert cluster.json("cache", "leave", "--head", 0)["cache"]["passed_on"] == 2 * len(KEYS)
+    command(cluster, "clear", TWINS[0])
+    assert not any(at_heir[0].exists_many(KEYS)) and all(at_heir[1].exists_many([*KEYS, "own"]))
+
+
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
 def test_values_and_rules_of_the_previous_release_go_on_and_are_cleared(configure, open_cache):

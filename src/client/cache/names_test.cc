@@ -78,6 +78,19 @@ TEST(NamesWithOneId, AreClearedApartThroughANarrowMapping) {
   EXPECT_FALSE(cache.has(1) || cache.has(3));
 }
 
+TEST(NamesWithOneId, StayApartAsCopiesAtAnHeir) {
+  Tenants cache;
+  cache.put_in(kFirst, 1);
+  const Instant now = Instant::clock::now();
+  const Heirloom value{
+      .name = {{2, 2}, kSecond.id}, .size = 100, .used = now, .set_at = now, .tag = kSecond.tag};
+  const EntryRef room = cache.store->reserve_over_older(value, now).value();
+  ASSERT_TRUE(cache.store->finish_heirloom(cache.index->locate(room).value(), value, 1));
+  cache.store->settle(room);
+  EXPECT_EQ(cache.index->clear(kFirst), 1);
+  EXPECT_TRUE(cache.has(2));
+}
+
 TEST(NameForRules, TellsTheIdentityOfAnyName) {
   std::string foreign = "a/";
   for (int count = 0; count < 40; ++count) foreign += "顧";
