@@ -51,8 +51,8 @@ def test_a_new_host_shares_its_cache_only_if_all_others_do(tmp_path, outsiders):
 def test_init_gives_each_machine_only_its_own_keys(tmp_path):
     said = json.loads(run(TENURE, "init", *RACK, "--dir", tmp_path, "--json").stdout)
     assert keys_by_machine(tmp_path) == {
-        "pool-a": ["managers.key", "root.key"],
-        "pool-b": ["root.key"],
+        "pool-a": ["managers.key", "root.key", "root.next.key"],
+        "pool-b": ["root.key", "root.next.key"],
         "ctl": ["managers.key"],
         "gpu-1": ["head-0.key"],
         "gpu-2": ["head-1.key"],
@@ -94,7 +94,7 @@ def test_additions_reach_every_machines_folder(tmp_path):
     assert "--address" in run(TENURE, "device", "add", "--size=1T", "--dir", tmp_path, check=False).stderr
     run(TENURE, "device", "add", "--size=1T", "--address=pool-c", "--force", "--dir", tmp_path)
     keys = keys_by_machine(tmp_path)
-    assert (keys["gpu-3"], keys["pool-c"]) == (["head-2.key"], ["root.key"])
+    assert (keys["gpu-3"], keys["pool-c"]) == (["head-2.key"], ["root.key", "root.next.key"])
     assert len({file.read_text() for file in tmp_path.glob("**/cluster.toml")}) == 1
     on_a_host = run(TENURE, "host", "add", "gpu-4", "--dir", tmp_path / "machines/gpu-1", check=False)
     assert "root.key is missing" in on_a_host.stderr
