@@ -1,5 +1,6 @@
 """Open bugs of the operator's commands. Each test asks for the right behaviour, and so fails."""
 
+import re
 import shutil
 
 import pytest
@@ -99,3 +100,20 @@ def test_an_old_file_ends_no_membership(configure):
     cluster.wait_attached()
     if not cluster.host(0)["share_cache"]:
         pytest.fail("the host is no member any more")
+
+
+@known("a device's memory does not say whose it is")
+def test_a_device_does_not_bring_another_pools_policy_in_its_memory(start_rack):
+    rack = start_rack(hosts=2)
+    rack.tenure("ban", "h1", "--timeout", "60s")
+    address = re.search('address = "(.*)"', (rack.admin / "cluster.toml").read_text())[1]
+    for daemon in rack.daemons.values():
+        daemon.kill()
+    for folder in rack.admin, rack.top / "m0/manager-0", rack.top / "d0/device-0":
+        shutil.rmtree(folder)
+    rack.tenure("init", "--size=2GiB", "--device", address, "--manager", "m0", "--host", "h0", "h1")
+    for name in "d0", "m0":
+        rack.install(name)
+        rack.start(name)
+    if watch(lambda: rack.state_of(1) == "banned", 10):
+        pytest.fail("the new pool has the old one's ban")

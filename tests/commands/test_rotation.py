@@ -339,3 +339,13 @@ def test_a_devices_machine_that_missed_a_rotation_admits_no_retired_key(start_ra
     rack.renew("d0")
     rack.wait_live(0)
     assert rack.tenure("status", at="retired", check=False).returncode == 1
+
+
+def test_a_devices_machine_admits_no_key_of_the_pool_that_it_came_from(start_rack, configure):
+    rack, other = start_rack(), configure()
+    shutil.copy(other.dir / "keys/root.key", rack.top / "d0/keys/root.next.key")
+    shutil.copytree(other.dir / "keys", rack.top / "other/keys")
+    shutil.copy(rack.admin / "cluster.toml", rack.top / "other")
+    rack.renew("d0")
+    rack.wait_live(0)
+    assert rack.tenure("status", at="other", check=False).returncode == 1
