@@ -1,7 +1,9 @@
 """The plug-ins on a real cluster, called as their stacks call them. The stacks themselves are not here."""
 
+import base64
 import ctypes
 import importlib
+import json
 import os
 import select
 import signal
@@ -86,16 +88,71 @@ def test_lmcache_keeps_keys_apart_that_differ_only_in_their_tags(connector):
         assert complete(connector, connector.submit_batch_exists(keys)) == (True, [True, False, False])
 
 
-@pytest.mark.xfail(reason="neither LMCache's keys nor its calls name the scaling", raises=AssertionError)
-def test_lmcache_shares_no_chunk_between_engines_with_other_rope_scaling(connector):
-    def key_in_lmcache(engine):
-        """As its key_codec.py makes one: the model, the rank, the group and the hash of the tokens."""
-        return f"{engine.model}@00000000@0@9f2c"
+@pytest.fixture
+def start_engine(monkeypatch):
+    """Starts vLLM with LMCache's connector or the one that tags. Either then makes a request's key."""
 
-    plain, scaled = (SimpleNamespace(model="llama", rope_scaling=each) for each in (None, {"factor": 4}))
-    if not complete(connector, connector.submit_batch_set([key_in_lmcache(plain)], [view(b"page")]))[0]:
-        pytest.fail("the chunk was not stored")
-    assert complete(connector, connector.submit_batch_exists([key_in_lmcache(scaled)])) == (True, [False])
+    class LMCacheMPConnector:
+        def __init__(self, vllm_config, role, kv_cache_config=None):
+            self.request_trackers = {}
+
+        def reset_cache(self):
+            return True
+
+        def _get_or_create_request_tracker(self, request):
+            return self.request_trackers.setdefault(request.request_id, SimpleNamespace(**vars(request)))
+
+        def key(self, request_id="new", **request_configs):
+            """As its key_codec.py does: the model, rank, group, hash of the tokens, salt and tags."""
+            request = SimpleNamespace(request_id=request_id, request_configs=request_configs)
+            configs = self._get_or_create_request_tracker(request).request_configs
+            tags = {name.removeprefix("lmcache.tag."): value for name, value in configs.items()}
+            token = base64.urlsafe_b64encode(json.dumps(tags).encode()).decode().rstrip("=")
+            return "llama@00000000@0@9f2c" + (f"@@x1-{token}" if tags else "")
+
+    module = SimpleNamespace(LMCacheMPConnector=LMCacheMPConnector)
+    monkeypatch.setitem(sys.modules, "lmcache", SimpleNamespace())
+    monkeypatch.setitem(sys.modules, "lmcache.integration.vllm.lmcache_mp_connector", module)
+    monkeypatch.delitem(sys.modules, "tenure.plugins.lmcache_vllm", raising=False)
+
+    def start(rope_scaling=None, tags=True):
+        kind = importlib.import_module("tenure.plugins.lmcache_vllm").TaggingConnector if tags else None
+        model = SimpleNamespace(hf_config=SimpleNamespace(rope_scaling=rope_scaling))
+        return (kind or LMCacheMPConnector)(SimpleNamespace(model_config=model), "scheduler")
+
+    return start
+
+
+def is_found(connector, key):
+    return complete(connector, connector.submit_batch_exists([key])) == (True, [True])
+
+
+def test_lmcache_shares_no_chunk_between_engines_with_other_rope_scaling(start_engine, connector):
+    assert complete(connector, connector.submit_batch_set([start_engine().key()], [view(b"page")]))[0]
+    assert is_found(connector, start_engine().key())
+    assert not is_found(connector, start_engine({"factor": 4}).key())
+
+
+def test_lmcache_shares_no_chunk_across_an_update_of_the_weights(start_engine, connector):
+    engine = start_engine()
+    assert complete(connector, connector.submit_batch_set([key := engine.key("old")], [view(b"page")]))[0]
+    assert engine.reset_cache()
+    assert not is_found(connector, engine.key()) and engine.key("old") == key
+
+
+def test_lmcache_refuses_keys_that_name_no_settings_unless_it_is_told(
+    one_cluster, start_engine, connector, caplog
+):
+    options = {"namespace": "rev-1", "directory": one_cluster.dir, "head": 0, "timeout": 20}
+    for tags in [{}, {"lmcache.tag.kv_dtype": "bf16"}]:
+        key = start_engine(tags=False).key(**tags)
+        assert not complete(connector, connector.submit_batch_set([key], [view(b"page")]))[0]
+        with closing(Connector(untagged_keys=True, **options)) as told:
+            assert complete(told, told.submit_batch_set([key], [view(b"page")]))[0] and is_found(told, key)
+        assert not is_found(connector, key)
+        assert not complete(connector, connector.submit_batch_get([key], [view(bytes(4))]))[0]
+        assert complete(connector, connector.submit_batch_delete([key])) == (True, [True])
+    assert caplog.text.count("TaggingConnector") == 1
 
 
 def test_lmcache_keeps_what_it_has_looked_up(one_cluster):
@@ -745,6 +802,144 @@ def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storag
         ("load_format", "flash_rl"),
     ]:
         assert not server(**{name: value}).exists("a")
+
+
+def vllm_server(make_tier, monkeypatch, changes):
+    """With the settings that `changes` names by their paths, or as variables."""
+
+    def connector(vllm_config, kv_cache_config):
+        return make_tier(np.ones((2, 100), np.int8))
+
+    settings = {
+        "model_config.tokenizer": "/models/llama",
+        "model_config.hf_config._name_or_path": "/models/llama",
+        "model_config.hf_overrides": lambda config: config,
+        "cache_config.mamba_ssm_cache_dtype": "auto",
+        "parallel_config.cp_kv_cache_interleave_size": 1,
+        "speculative_config.draft_model_config.model": "eagle",
+        "quant_config.lock": threading.Lock(),
+        "quant_config.ignored": {"a", "b"},
+        "compilation_config.compilation_time": time.monotonic(),
+        "kv_transfer_config.engine_id": os.urandom(8).hex(),
+        "kv_cache_config.kv_cache_groups": [SimpleNamespace(shapes=((3, 8192),))],
+    }
+    config = SimpleNamespace()
+    with monkeypatch.context() as environment:
+        for path, value in (settings | changes).items():
+            if path.isupper():
+                environment.setenv(path, value)
+                continue
+            *owners, name = path.split(".")
+            owner = config
+            for each in owners:
+                owner = vars(owner).setdefault(each, SimpleNamespace())
+            setattr(owner, name, value)
+        config.speculative_config.target_model_config = config.model_config
+        config.quant_config.owner = config
+        return connector(config, vars(config).pop("kv_cache_config"))
+
+
+def test_vllm_shares_chunks_only_across_settings_that_are_known_to_be_harmless(make_tier, monkeypatch):
+    def hits(changes):
+        return vllm_server(make_tier, monkeypatch, changes).lookup(b"a") == "hit"
+
+    assert run_job(vllm_server(make_tier, monkeypatch, {}), False, {b"a": 0}).success
+    assert hits(
+        {
+            "instance_id": "1799",
+            "model_config.tokenizer": "/mnt/llama",
+            "model_config.hf_config._name_or_path": "/mnt/llama",
+            "cache_config.num_gpu_blocks": 31807,
+            "parallel_config.data_parallel_rank": 3,
+            "parallel_config._data_parallel_master_port_list": [40113],
+            "speculative_config.draft_model_config.max_model_len": 8192,
+            "kv_cache_config.num_blocks": 31807,
+            "VLLM_HOST_IP": "192.0.2.7",
+            "VLLM_PORT_8000_TCP_PROTO": "tcp",
+            "VLLM_OBJECT_STORAGE_SHM_BUFFER_NAME": "buffer-9f2c",
+        }
+    )
+    others = {
+        "cache_config.mamba_ssm_cache_dtype": "float16",
+        "cache_config.calculate_kv_scales": True,
+        "model_config.quantization_config": {"linear": "fp8"},
+        "model_config.hf_config.seed": 1,
+        "parallel_config.cp_kv_cache_interleave_size": 16,
+        "speculative_config.draft_model_config.model": "another",
+        "quant_config.ignored": {"a"},
+        "quant_config.scales": np.ones(3),
+        "kv_cache_config.kv_cache_groups": [SimpleNamespace(shapes=((8192, 3),))],
+        "config_of_next_year.setting": 0,
+        "VLLM_SSM_CONV_STATE_LAYOUT": "DS",
+        "VLLM_OF_NEXT_YEAR": "1",
+    }
+    assert [name for name, value in others.items() if hits({name: value})] == []
+
+
+def test_sglang_shares_pages_only_across_settings_that_are_known_to_be_harmless(make_storage, monkeypatch):
+    def server(**changes):
+        resolved = {"attention_backend": "fa3", "speculative_draft_model_path": "eagle"}
+        with monkeypatch.context() as started:
+            for name, value in changes.items():
+                started.setenv(name, value) if name.isupper() else resolved.update({name: value})
+            typed = SimpleNamespace(resolved_dict=lambda: resolved)
+            context = SimpleNamespace(get_server_args=lambda: typed)
+            started.setitem(sys.modules, "sglang.srt.runtime_context", context)
+            return make_storage()
+
+    assert server().set("a", Tensor(np.ones(8)))
+    harmless = {"random_seed": 7, "nccl_port": 40113, "model_path": "/mnt/llama", "mem_fraction_static": 0.83}
+    assert server(**harmless, SGLANG_RUN_ID="run-2", SGLANG_HOST_IP="192.0.2.7").exists("a")
+    others = {
+        "attention_backend": "aiter",
+        "speculative_draft_model_path": "another",
+        "weight_version": "2",
+        "argument_of_next_year": 0,
+        "SGLANG_INT4_WEIGHT": "1",
+        "SGL_OF_LAST_YEAR": "1",
+    }
+    assert [name for name, value in others.items() if server(**{name: value}).exists("a")] == []
+
+
+def test_none_starts_in_a_server_whose_settings_it_cannot_find(make_storage, make_tier, monkeypatch):
+    for module in ["vllm.config", "sglang.srt.managers.scheduler"]:
+        monkeypatch.setitem(sys.modules, module, SimpleNamespace())
+    for make in [make_storage, lambda: make_tier(np.ones((2, 100), np.int8))]:
+        with pytest.raises(ValueError, match="cannot find this"):
+            make()
+
+
+def test_sglang_shares_no_page_across_an_update_of_its_weights(make_storage, monkeypatch):
+    class Controller:
+        storage_stop_event = None
+
+        def __init__(self, run, rank=0):
+            monkeypatch.setenv("SGLANG_RUN_ID", run)
+            self.attach(rank)
+            self.reset()
+
+        def attach(self, rank=0):
+            self.storage = make_storage(is_mla_model=True, tp_rank=rank)
+
+        def reset(self):
+            pass
+
+    def flush_cache(*controllers):
+        for controller in controllers:
+            controller.reset()
+
+    page, unchanged, other_run = Tensor(np.ones(8)), Controller("first"), Controller("second")
+    updated, its_other_rank = Controller("third"), Controller("third", rank=1)
+    assert unchanged.storage.set("old", page) and updated.storage.exists("old")
+    flush_cache(updated, its_other_rank, other_run)
+    assert not updated.storage.exists("old") and updated.storage.set("new", page)
+    assert [each.storage.exists("new") for each in (its_other_rank, other_run, unchanged)] == [
+        True,
+        False,
+        False,
+    ]
+    updated.attach()
+    assert [*map(updated.storage.exists, ["old", "new"])] == [False, True]
 
 
 def test_servers_with_default_settings_hit_what_version_0_5_0_stored(

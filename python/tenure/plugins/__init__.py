@@ -65,17 +65,6 @@ def describe(thing: object, *fields: str) -> list[str]:
     return [str(getattr(thing, name, None)) for name in fields]
 
 
-def unusual(thing: object, **defaults: object) -> list[str]:
-    """For a digest, the fields that differ from their defaults. So a server that has none keeps its keys."""
-    values = {name: getattr(thing, name, None) for name in defaults}
-    return [f"{name}={value}" for name, value in values.items() if value not in (None, defaults[name])]
-
-
-def load_format_among(config: object, *formats: str) -> list[str]:
-    """For a digest, a load format that changes the weights. Most give the checkpoint's own."""
-    return [f"load_format={name}" for name in formats if getattr(config, "load_format", None) == name]
-
-
 def version_of(stack: str) -> list[str]:
     """For a digest. The cache outlives a server, and an upgrade may reorder a page's bytes unannounced."""
     return describe(sys.modules.get(stack), "__version__")

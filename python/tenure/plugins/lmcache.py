@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import base64
 import contextlib
 import functools
 import hashlib
 import itertools
+import json
 import os
 import re
 import sys
@@ -21,6 +23,7 @@ from tenure.plugins import (
     cache_options,
     call_in_forked_children,
     check_names,
+    log,
     thread_count,
     weights_namespace,
 )
@@ -30,6 +33,13 @@ from tenure.plugins.prompts import PromptCache
 Completion = tuple[int, bool, str, list[bool] | None]
 _Outcome = tuple[bool, str, list[bool] | None]
 
+ENGINE_TAG = "tenure"  # which `lmcache_vllm` adds
+_OWN_OPTIONS = ("num_workers", "no_adapters", "namespace_per_salt", "untagged_keys")
+_UNTAGGED = (
+    "an engine's keys do not name its settings, so it could get the KV of another RoPE scaling or adapter: "
+    "start vLLM with the connector TaggingConnector from tenure.plugins.lmcache_vllm, or if all engines of "
+    'this namespace compute the same KV, add "untagged_keys": true to adapter_params'
+)
 _RANK_AND_GROUP = re.compile(r"@[0-9a-f]{8}@(?:[0-9a-f]{1,7}@)?")
 _MOST_OPEN = 256  # of the salts' namespaces. One that is closed keeps its values
 
@@ -48,20 +58,21 @@ class Connector:
         namespace: str | None = None,
         no_adapters: bool | str | None = None,
         namespace_per_salt: bool | str | None = None,
+        untagged_keys: bool | str | None = None,
         **options: Any,
     ) -> None:
-        check_names(options, ["num_workers", "no_adapters", "namespace_per_salt"], "adapter_params")
+        check_names(options, _OWN_OPTIONS, "adapter_params")
         weights, threads = weights_namespace(namespace, "adapter_params"), thread_count(num_workers)
-        has_none = no_adapters is not None and _options.flag("no_adapters", no_adapters)
-        if not has_none and _keys_ignore_adapters():
+        if not _is_on("no_adapters", no_adapters) and _keys_ignore_adapters():
             raise ValueError(
                 "this LMCache's keys ignore LoRA adapters, so their requests would get each other's KV: "
                 'upgrade LMCache to 0.5.8 or later, or if no request has one, add "no_adapters": true to '
                 "adapter_params"
             )
-        self._by_salt = namespace_per_salt is not None and _options.flag(
-            "namespace_per_salt", namespace_per_salt
-        )
+        self._by_salt = _is_on("namespace_per_salt", namespace_per_salt)
+        # Only in LMCache's server do the keys come from engines. Any other program answers for its own.
+        self._needs_tag = not _is_on("untagged_keys", untagged_keys) and "lmcache" in sys.modules
+        self._complain = functools.cache(log.error)  # once
         open_cache = functools.partial(PromptCache, _tokens_of, **cache_options(options))
         self._cache = open_cache(namespace=weights)
         self._salted = functools.lru_cache(_MOST_OPEN)(
@@ -82,15 +93,20 @@ class Connector:
         wanted, views = list(keys), list(memoryviews)
 
         def get() -> _Outcome:
-            loaded = self._in_namespaces(PromptCache.load, wanted, views)
+            loaded = self._in_namespaces(PromptCache.load, self._tagged(wanted), views)
             # Some versions of LMCache ignore the list, and take success to mean that every buffer was filled.
             return *_verdict(loaded.count(False), "found"), loaded
 
         return self._submit(get)
 
     def submit_batch_set(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        store = functools.partial(self._in_namespaces, PromptCache.store, list(keys), list(memoryviews))
-        return self._submit(lambda: (*_verdict(store().count(False), "stored"), None))
+        given, views = list(keys), list(memoryviews)
+
+        def store() -> _Outcome:
+            stored = self._in_namespaces(PromptCache.store, self._tagged(given), views)
+            return *_verdict(stored.count(False), "stored"), None
+
+        return self._submit(store)
 
     def submit_batch_exists(self, keys: list[str]) -> int:
         wanted = list(keys)
@@ -101,7 +117,7 @@ class Connector:
             cache.count_misses(found.count(False))
             return found
 
-        return self._submit(lambda: (True, "", self._in_namespaces(exists, wanted)))
+        return self._submit(lambda: (True, "", self._in_namespaces(exists, self._tagged(wanted))))
 
     def submit_batch_delete(self, keys: list[str]) -> int:
         unwanted = list(keys)
@@ -130,6 +146,12 @@ class Connector:
             if self._bell >= 0:
                 os.close(self._bell)
             self._bell = -1
+
+    def _tagged(self, keys: list[str]) -> list[str]:
+        if self._needs_tag and not all(_has_engine_tag(key.rpartition("@")[2]) for key in keys):
+            self._complain(_UNTAGGED)
+            raise ValueError(_UNTAGGED)
+        return keys
 
     def _in_namespaces(
         self, call: Callable[..., list[Any]], keys: list[str], *views: list[memoryview]
@@ -167,6 +189,19 @@ class Connector:
         with self._lock:
             self._ready.append((future_id, *outcome))
             _os.eventfd_write(self._bell, 1)
+
+
+def _is_on(name: str, flag: object) -> bool:
+    return flag is not None and _options.flag(name, flag)
+
+
+@functools.lru_cache(1024)
+def _has_engine_tag(tags: str) -> bool:
+    """They are a key's last field, as JSON in base 64."""
+    try:
+        return tags.startswith("x1-") and ENGINE_TAG in json.loads(base64.urlsafe_b64decode(tags[3:] + "=="))
+    except (ValueError, TypeError):
+        return False
 
 
 def _keys_ignore_adapters() -> bool:

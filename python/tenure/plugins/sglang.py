@@ -5,8 +5,6 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import importlib
-import os
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -22,13 +20,11 @@ from tenure.plugins import (
     check_names,
     describe,
     digest,
-    load_format_among,
     log,
-    unusual,
-    version_of,
     weights_namespace,
 )
 from tenure.plugins.prompts import REMEMBERED, PromptCache
+from tenure.plugins.sglang_settings import Server
 from tenure.plugins.stages import Stages
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
@@ -40,13 +36,6 @@ _CLEAR_WITHIN = 10.0  # seconds, which outlast a device's restart
 _PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_size", "attn_cp_rank", "attn_cp_size")
-_SERVER_DEFAULTS = {
-    "json_model_override_args": "{}",
-    "dtype": "auto",
-    **dict.fromkeys(["revision", "quantization", "quantization_param_path", "torchao_config"], ""),
-    **dict.fromkeys(["modelopt_quant", "modelopt_checkpoint_restore_path", "rl_quant_profile"], ""),
-    "quantize_and_serve": False,
-}
 _POOL_FIELDS = (
     *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
     *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
@@ -85,23 +74,20 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         extra["interface_v1"] = int(direct)
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
         model, sizes = (namespace, storage_config.model_name), describe(storage_config, *_CONFIG_FIELDS)
-        rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
-        server = unusual(_server_args(), **_SERVER_DEFAULTS)
-        server += load_format_among(_server_args(), "dummy", "bitsandbytes", "flash_rl")
-        rest = (*server, direct, rank, tokens_alone, version_of("sglang"))
-        self._layout_of: Callable[[object], str] = lambda stage: digest(*model, [str(stage), *sizes], *rest)
+        self._server = Server()
+        self._layout = digest(*model, sizes, direct, tokens_alone)
+        self._rank = None if storage_config.is_mla_model else storage_config.tp_rank
         self._stage = getattr(storage_config, "pp_rank", None)
         self._cache = PromptCache(lambda key: key[_PREFIX:], namespace=namespace, **cache_options(extra))
         self._stages = Stages(self._cache)
         is_shared = _options.flag("shared", given.get("shared", False))
-        self._sees_all_stages = is_shared or getattr(_server_args(), "nnodes", 1) == 1
+        self._sees_all_stages = is_shared or self._server.arguments.get("nnodes", 1) == 1
         # An SGLang that lacks that interface passes tensors, whatever the option says.
         self._direct = direct and hasattr(hicache_storage.HiCacheStorage, "batch_set_v1")
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
         self._latest = threading.local()  # with which pages the thread's latest stores ended
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
-        self._prefixes: dict[str, str] = {}  # by pool; how its keys begin
         self._kinds: dict[str, str] = {}  # by pool; its name in the stages' notes
         self._pipeline = ""  # what all stages' formats have in common
 
@@ -236,13 +222,21 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
             describe(pool, *_POOL_FIELDS),
             (self._config.tp_rank, self._config.tp_size) if divided else None,
         )
-        self._prefixes[name] = self._layout_of(self._stage) + self._formats[name]
         self._pools[name] = pool
         self._kinds[name] = name + str(getattr(pool, "temporal_dtype", ""))
         if name == _KV:
-            partition = os.environ.get("SGLANG_PP_LAYER_PARTITION")
             shape = describe(pool, "layout", "page_size", "dcp_rank", "dcp_size")
-            self._pipeline = digest(sorted(types), shape, partition)
+            self._pipeline = digest(sorted(types), shape)
+
+    def _layout_of(self, stage: object) -> str:
+        ranks = None if self._rank is None else (self._rank, self._config.tp_size)
+        return digest(self._layout, self._server.name(), str(stage), ranks)
+
+    @property
+    def _prefixes(self) -> dict[str, str]:
+        """By pool, how its keys begin."""
+        layout = self._layout_of(self._stage)
+        return {name: layout + kind for name, kind in self._formats.items()}
 
     def _announce_stage(self) -> None:
         if self._stage:
@@ -260,7 +254,8 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return {name: note[kind] for name, kind in self._kinds.items() if kind in note}
 
     def _keys(self, name: str, keys: list[str]) -> list[str]:
-        return [self._prefixes[name] + key for key in keys]
+        start = self._prefixes[name]
+        return [start + key for key in keys]
 
     def _in_prompt(
         self, how: Callable[..., list[bool]], name: str, keys: list[str], extra_info: Any, *pages: object
@@ -329,16 +324,6 @@ def _pages(pool: Any, indices: Tensor, count: int) -> list[list[Buffer]]:
     if odd or not each:
         raise ValueError(f"{len(parts)} parts of the host pool do not make {count} pages")
     return [parts[start : start + each] for start in range(0, len(parts), each)]
-
-
-def _server_args() -> object:
-    """A backend is not given them, but it runs in a process that has them."""
-    for module, name in [("runtime_context", "get_server_args"), ("server_args", "get_global_server_args")]:
-        if get := getattr(sys.modules.get(f"sglang.srt.{module}"), name, None):
-            with contextlib.suppress(ValueError):  # outside a server
-                return get()
-            break
-    return None
 
 
 def _hashes_tokens_alone() -> bool:

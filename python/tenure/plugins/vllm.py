@@ -3,16 +3,14 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 import inspect
 import itertools
-import os
 import sys
 import time
-import traceback
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import Future, wait
-from types import FrameType
 from typing import Any
 
 from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # type: ignore[import]
@@ -27,26 +25,22 @@ from tenure.plugins import (
     check_names,
     describe,
     digest,
-    load_format_among,
     log,
     thread_count,
-    unusual,
-    version_of,
     weights_namespace,
 )
 from tenure.plugins.lookups import Lookups, SharedLookups
 from tenure.plugins.prompts import REMEMBERED, PromptCache
+from tenure.plugins.settings import is_called_by, of_callers
+from tenure.plugins.vllm_settings import Engine
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
 _MISS_AFTER_FAILURE = 10.0
 # What a job calls its places in the primary tier, since vLLM's pull request 52615 and before it.
 _PLACES = ("chunk_ids", "block_ids")
-_POSITION_FIELDS = (
-    *("rope_parameters", "rope_scaling", "rope_theta", "partial_rotary_factor"),
-    *("max_position_embeddings", "sliding_window"),
-)
 # A reset reaches drain_jobs() through all of these. One is enough, should vLLM rename the others.
 _RESETS = ("_reset_caches", "reset_prefix_cache", "reset_cache")
+_CONFIGS = ("vllm_config", "kv_cache_config")  # which only some versions give to a tier
 _MOST_REQUESTS = 4096  # that are remembered, should vLLM not say when they finish
 
 
@@ -89,9 +83,10 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._chunk_bytes = primary_kv_view.nbytes // len(primary_kv_view)
         self._memory = primary_kv_view.cast("B")
         weights = weights_namespace(namespace, "the tier's config")
-        self._format = digest(weights, self._chunk_bytes, *_model(), _layout(offloading_spec, order)).encode()
-        self._weight_version = _weight_version()
-        self._version = self._weight_version()
+        self._format = digest(weights, self._chunk_bytes, _layout(offloading_spec, order))
+        self._engine = Engine(
+            *(getattr(offloading_spec, name, None) or of_callers(name) for name in _CONFIGS)
+        )
         self._cache = PromptCache(namespace=weights, **cache_options(options))
         shared = _options.flag("shared", cache_options(options).get("shared", False))
         self._lookups = (SharedLookups if shared else Lookups)(self._cache)
@@ -150,8 +145,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def drain_jobs(self) -> None:
         """This is all that a tier hears of a reset, which is how vLLM follows an update of its weights."""
         wait(self._jobs)
-        if any(frame.f_code.co_name in _RESETS for frame in _callers()):
-            self._forget_weights()
+        if is_called_by(*_RESETS):
+            self._engine.forget_weights()
 
     def shutdown(self) -> None:
         self._loaders.shutdown()
@@ -162,14 +157,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._memory.release()  # or vLLM could not unmap its memory
 
     def _prefix(self) -> bytes:
-        if (version := self._weight_version()) != self._version:
-            self._version = version
-            self._forget_weights()
-        return self._format
-
-    def _forget_weights(self) -> None:
-        """Nothing names the new ones: two runs from one checkpoint may number their updates alike."""
-        self._format = digest(os.urandom(16).hex()).encode()
+        return _joined(self._format, self._engine.name())
 
     def _forget_parent(self) -> None:
         self._jobs.clear()
@@ -258,36 +246,9 @@ def _check_jobs() -> None:
             )
 
 
-def _callers() -> Iterator[FrameType]:
-    """A tier is told little of its server, so it looks at who calls it."""
-    return (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-
-
-def _of_makers(name: str) -> Iterator[Any]:
-    return (frame.f_locals[name] for frame in _callers() if name in frame.f_locals)
-
-
-def _weight_version() -> Callable[[], object]:
-    """The engine's label for its weights, which an update that keeps the caches may still change."""
-    makers = (maker for maker in _of_makers("self") if hasattr(maker, "get_weight_version"))
-    return getattr(next(makers, None), "get_weight_version", lambda: None)
-
-
-def _model() -> list[str]:
-    """What makes one checkpoint compute other KV."""
-    config = next(_of_makers("vllm_config"), None)
-    model = getattr(config, "model_config", None)
-    whole, text = (getattr(model, name, None) for name in ("hf_config", "hf_text_config"))
-    its_type = getattr(text, "dtype", None) or getattr(text, "torch_dtype", None)
-    settings = unusual(model, revision=None, rope_scaling={}, rope_theta=None, dtype=its_type)
-    if not getattr(whole, "quantization_config", None):
-        settings += unusual(model, quantization=None)
-    settings += load_format_among(getattr(config, "load_config", None), "dummy")
-    positions = describe(text, *_POSITION_FIELDS)
-    if "longrope" in str(positions):  # whose factors go by the length
-        settings += unusual(model, max_model_len=getattr(text, "max_position_embeddings", None))
-    is_opaque = callable(getattr(model, "hf_overrides", None))
-    return settings + (positions if is_opaque else unusual(model, hf_overrides={}))
+@functools.lru_cache(16)  # for each lookup
+def _joined(layout: str, engine: str) -> bytes:
+    return digest(layout, engine).encode()
 
 
 def _layout(spec: Any, stated_order: str | None) -> list[object]:
@@ -309,6 +270,4 @@ def _layout(spec: Any, stated_order: str | None) -> list[object]:
         describe(getattr(config, "cache", None), "blocks_per_chunk"),
         # The model runners order bytes differently. The config shows which one runs only for some models.
         describe(getattr(config, "parallel", None), "is_parallelism_agnostic"),
-        os.environ.get("VLLM_USE_V2_MODEL_RUNNER"),
-        version_of("vllm"),
     ]
