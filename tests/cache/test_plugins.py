@@ -785,15 +785,17 @@ def test_vllm_shares_no_chunk_across_an_update_of_its_weights(make_tier, sign):
 
 @pytest.mark.parametrize("source", ["runtime_context.get_server_args", "server_args.get_global_server_args"])
 def test_sglang_shares_no_page_between_servers_that_compute_other_kv(make_storage, monkeypatch, source):
+    defaults = {"torchao_config": "", "quantize_and_serve": False, "load_format": "auto"}
+
     def server(**arguments):
         module, name = source.split(".")
-        stand_in = SimpleNamespace(**{name: lambda: SimpleNamespace(**arguments)})
+        stand_in = SimpleNamespace(**{name: lambda: SimpleNamespace(**defaults | arguments)})
         monkeypatch.setitem(sys.modules, f"sglang.srt.{module}", stand_in)
         return make_storage()
 
     assert server(port=1).set("a", Tensor(np.ones(8))) and server(port=2).exists("a")
     assert not server(json_model_override_args='{"rope_scaling": {"factor": 2}}').exists("a")
-    assert server(torchao_config="", quantize_and_serve=False, load_format="safetensors").exists("a")
+    assert server(load_format="safetensors").exists("a")
     for name, value in [
         ("quantization", "fp8"),
         ("torchao_config", "int4wo-128"),
@@ -942,9 +944,9 @@ def test_sglang_shares_no_page_across_an_update_of_its_weights(make_storage, mon
     assert [*map(updated.storage.exists, ["old", "new"])] == [False, True]
 
 
-def test_servers_with_default_settings_hit_what_version_0_5_0_stored(
-    one_cluster, make_storage, make_tier, monkeypatch
-):
+def test_pages_that_versions_0_5_0_to_0_6_0_stored_miss(one_cluster, make_storage, make_tier, monkeypatch):
+    """Servers with other settings stored under these same keys."""
+
     def connector(vllm_config):
         return make_tier(np.ones((2, 100), np.int8))
 
@@ -967,6 +969,8 @@ def test_servers_with_default_settings_hit_what_version_0_5_0_stored(
     ]
     with Cache(one_cluster.dir, 0, namespace="rev-1", timeout=20) as cache:
         assert all(cache.set_many((prefix + "a", bytes(100)) for prefix in prefixes))
+    assert not make_storage().exists("a") and tier().lookup(b"a") == "miss"
+    assert make_storage().set("a", Tensor(np.ones(8))) and run_job(tier(), False, {b"a": 0}).success
     assert make_storage().exists("a") and tier().lookup(b"a") == "hit"
     assert tier(rope_parameters={"factor": 2}).lookup(b"a") == "miss"
 
