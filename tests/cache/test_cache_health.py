@@ -40,7 +40,7 @@ def test_a_missing_keeper_is_a_problem_while_the_cache_has_users(one_cluster):
 WITH_A_FULL_TMPFS = """
 import sys
 from pathlib import Path
-from harness import Cluster, run
+from harness import Cluster, run, wait_until
 from keepers import log_of
 from tenure.cache import Cache
 run("mount", "-t", "tmpfs", "-o", "size=1g", "none", "/dev/shm")
@@ -56,6 +56,9 @@ try:
         run("mount", "-o", f"remount,size={used + 128}k", "/dev/shm")
         cache.set_many((str(key), b"value") for key in range(20_000))
         assert log_of(cluster).count("the index cannot grow (No space left on device)") == 1
+        wait_until(lambda: "index cannot grow" in cluster.tenure("health", check=False).stdout)
+        run("mount", "-o", "remount,size=1g", "/dev/shm")
+        wait_until(lambda: "index cannot grow" not in cluster.tenure("health", check=False).stdout)
 finally:
     cluster.close()
 """

@@ -7,11 +7,15 @@
 namespace tenure::agent {
 namespace {
 
-constexpr int kMostSilentLooks = 5;  // one keeper takes a few seconds to hand over to the next
+constexpr int kMostSilentLooks = 5;             // one keeper takes a few seconds to hand over to the next
+constexpr uintmax_t kIndexGrowsBy = 320 << 10;  // at most, at once
 
 }  // namespace
 
 void CacheWatch::look(bool in_use) {
+  std::error_code no_index;
+  const uintmax_t room = space(keeper_file(agent_socket_, "index"), no_index).available;
+  index_is_cramped_ = !no_index && room < kIndexGrowsBy;
   ++silent_looks_;
   if (probe_) {
     if (!net::receive_message(probe_)) return;
@@ -48,7 +52,11 @@ bool CacheWatch::needs_keeper() const try {
 std::string CacheWatch::problem() const {
   if (has_left())
     return "it has left the cache, so every set fails; reboot it, or run `tenure cache stay` there";
-  if (silent_looks_ <= kMostSilentLooks) return "";
+  if (silent_looks_ <= kMostSilentLooks) {
+    return index_is_cramped_ ? "its cache's index cannot grow, so sets evict though the pool may have room; "
+                               "enlarge the file system of its agent's socket"
+                             : "";
+  }
   return is_missing_ ? "its cache is in use, but no keeper serves it; start or restart `tenure cache` there"
                      : "its cache's keeper does not answer, so every set fails; resume or restart `tenure "
                        "cache` there";

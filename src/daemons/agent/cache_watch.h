@@ -1,4 +1,5 @@
 // Notices that the host's cache takes no sets, because its keeper is stalled or missing, or it has left.
+// It also notices an index that cannot grow.
 //
 // It connects to the keeper and ends its own side at once. A keeper of any version answers that by hanging
 // up, from the loop that serves sets. Silence is counted in looks, so the agent's own pause is none.
@@ -27,6 +28,7 @@ class CacheWatch {
   const std::filesystem::path agent_socket_;
   Fd probe_;
   bool is_missing_ = false;
+  bool index_is_cramped_ = false;
   int silent_looks_ = 0;
   int missing_looks_ = 0;
 };

@@ -36,5 +36,33 @@ TEST(Debt, NoListenerPaysForARefillThatIsUnanswered) {
   }
 }
 
+TEST(Debt, NoListenerIsAskedAgainForABlockThatItIsStillReading) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 1, 64));
+  std::vector<Handle> held;
+  for (int count = 0; count < 4; ++count)
+    core.claim({1}, 1s, [&](Result<Handle> claim) { held.push_back(claim.value()); });
+  pool.pass(10ms);
+  uint64_t word = 0;
+  BlockCount asked = 0;
+  core.extents().on_release_request([&](const ReleaseRequest& request) {
+    if (std::exchange(asked, asked + request.amount) > 0) return;
+    pool.round_trip = 200ms;
+    core.access(held.at(0), 0, Target(std::as_writable_bytes(std::span(&word, 1))), 1s,
+                [](const Result<>&) {});
+    core.release(held.at(0), 1s, [](const Result<bool>&) {});
+  });
+  Figures figures{.polled = device::kStart + pool.now().time_since_epoch(), .counted = 1};
+  figures.shares[0] = 3;
+  pool.rigs[0].manager.send_store(pool.rigs[0].layout.figures.at(0), encode_figures(figures, 1));
+  for (int step = 0; step < 40; ++step) {
+    core.room().regranted();
+    pool.pass(10ms);
+    core.extents().ask_for_dues(0);
+  }
+  EXPECT_EQ(asked, 1);
+}
+
 }  // namespace
 }  // namespace tenure::worker
