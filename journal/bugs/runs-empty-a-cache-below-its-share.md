@@ -1,6 +1,6 @@
 # Waiting runs empty a cache below its share
 
-**It is fixed.** 0.5.1 has it.
+**It is fixed.** 0.5.1 has it. The keeper now also [moves those values](a-place-cost-values-beside-free-room.md).
 
 - **Found by** a model that tested shares.
 - **How it shows.** A cache fills a pool of 256 blocks, and sets nothing more. Another host waits for seven runs of 30, under 2 s apart. The cache keeps 178, 178, 138, 67, 67, 35 and 3 values, though its share is 128. Scattered claims stop at that share.
