@@ -108,6 +108,8 @@ TEST_F(Accounts, GoOnClaimingBesideMuchFreeRoom) {
 }
 
 TEST_F(Accounts, OweAnOlderKeeperWhatItGrowsByAndNotItsPace) {
+  writer = {.age = 1s, .held = 10};
+  look();
   writer = {.age = 1s, .held = 280, .pace = 500};
   EXPECT_EQ(look().blocks, 1);
   writer.held += 9;
