@@ -54,7 +54,15 @@ void UserCounts::use_ledger(std::unique_ptr<Ledger> ledger, const Index* index) 
   const MutexLock lock(mutex_);
   ledger_ = std::move(ledger);
   reported_in_.reset();
-  for (auto& [options, cache] : open_) enter(*options, cache = {cache.space}, index);
+  for (auto& [options, cache] : open_) cache = {cache.space};
+  enter_all(index);
+}
+
+// By name and not by address, so that a simulated run can be repeated.
+void UserCounts::enter_all(const Index* index) {
+  std::multimap<SpaceName, const CacheOptions*> by_name;
+  for (const auto& [options, cache] : open_) by_name.emplace(SpaceName(*options), options);
+  for (const auto& [name, options] : by_name) enter(*options, open_.at(options), index);
 }
 
 void UserCounts::open(const CacheOptions& options, const Index* index) {
@@ -101,7 +109,7 @@ void UserCounts::report(Worker& worker, const Index* index) {
     const MutexLock lock(mutex_);
     const uint64_t id = index != nullptr ? index->header().id + index->annex().aliases : 0;
     if (std::exchange(reported_in_, id) == id) return;
-    for (auto& [options, cache] : open_) enter(*options, cache, index);
+    enter_all(index);
     for (auto& [name, space] : spaces_) {
       if (index != nullptr && std::exchange(space.named_in, id) != id) {
         news.emplace_back(name_for(CacheEvent::kMiss, raw(name.id_in(*index)), label_of(name)), 0);

@@ -44,6 +44,7 @@ class UserCounts {
 
   void enter(const CacheOptions& options, OpenCache& cache, const Index* index)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void enter_all(const Index* index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Spaces::value_type& space_of(const CacheOptions& options) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void copy(Spaces::value_type& space, CacheEvent event, uint64_t count)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
