@@ -557,6 +557,89 @@ def test_vllm_loses_the_tail_first_though_its_scheduler_never_touches(make_tier,
     assert [tier.lookup(key) == "hit" for key in keys] == HEAD_KEPT
 
 
+def test_vllm_loses_the_tail_first_of_a_job_whose_keys_are_a_set(make_tier):
+    chunks = np.repeat(np.arange(32, dtype=np.int8), PAGE // 4).reshape(32, -1)
+    tier, keys = make_tier(chunks, capacity=2 * MIB), [b"%d" % number for number in range(32)]
+    request = SimpleNamespace(req_id="first", _offload_key_positions={key: int(key) + 1 for key in keys})
+    job = SimpleNamespace(job_id=1, keys={*keys}, req_context=request)
+    job.chunk_ids = [*map(int, job.keys)]
+    tier.submit_store(job)
+    assert wait_until(tier.get_finished_jobs)[0].success
+    assert run_job(tier, False, {b"other %d" % number: 0 for number in range(16)}).success
+    assert [tier.lookup(key) for key in keys] == ["hit"] * 16 + ["miss"] * 16
+    assert run_job(tier, True, {b"7": 31}).success and (chunks[31] == 7).all()
+
+
+@pytest.mark.parametrize("last_call", ["set", "exists", "get"])
+def test_lmcache_loses_the_tail_first_on_all_ranks_together(one_cluster, last_call):
+    def rows(chunks):
+        """LMCache lists its keys rank by rank, and stores each rank in a batch of its own."""
+        return [[f"a/b@0400040{rank}@0@{chunk * 16}" for chunk in chunks] for rank in range(4)]
+
+    def call(name, keys):
+        pages = [] if name == "exists" else [[view(bytes(PAGE // 4)) for _ in keys]]
+        succeeded, outcomes = complete(connector, getattr(connector, f"submit_batch_{name}")(keys, *pages))
+        assert succeeded
+        return outcomes
+
+    options = {"directory": one_cluster.dir, "head": 0, "timeout": 20, "capacity": 2 * MIB}
+    with closing(Connector(namespace="rev-1", **options)) as connector:
+        keys = [key for row in rows(PROMPT) for key in row]
+        call("exists", keys)
+        for row in rows("abc") + rows("def"):
+            call("set", row)
+        if last_call != "set":
+            call(last_call, keys)
+        for row in rows("wxyz"):
+            call("set", row)
+        assert call("exists", keys) == HEAD_KEPT * 4
+
+
+def store_on_ranks(make_storage, kind, last_call):
+    """Two prompts, of which the first no longer fits. Returns how much of it each of four ranks has."""
+
+    def rank(number):
+        pool = HostPool()
+        pool.kv = np.zeros((2, 3, 8 * pool.page_size, 1340), np.float16)  # a page is a quarter of PAGE
+        if kind == "decode context":
+            pool.dcp_rank, pool.dcp_size = number, 4
+        config = {
+            "tensor": {"tp_rank": number, "tp_size": 4},
+            "context": {"tp_size": 1, "attn_cp_rank": number, "attn_cp_size": 4},
+            "decode context": {"tp_rank": number, "tp_size": 4, "is_mla_model": True},
+            "pipeline": {"tp_size": 1, "pp_rank": number, "pp_size": 4},
+        }[kind]
+        return make_storage(pool, interface_v1=1, extra={"capacity": 2 * MIB}, **config)
+
+    ranks = [*map(rank, range(4))]
+    stored = [all(storage.batch_set_v1(PROMPT, range(24))) for storage in ranks]
+    for storage in ranks if last_call != "set" else []:
+        storage.batch_exists(PROMPT) if last_call == "exists" else storage.batch_get_v1(PROMPT, range(24))
+    stored += [all(storage.batch_set_v1(list("wxyz"), range(16))) for storage in ranks]
+    assert all(stored)
+    return [storage.batch_exists(PROMPT) for storage in ranks]
+
+
+@pytest.mark.parametrize(
+    ("kind", "last_call"),
+    [
+        ("tensor", "set"),
+        ("tensor", "exists"),
+        ("tensor", "get"),
+        ("context", "set"),
+        ("decode context", "set"),
+    ],
+)
+def test_sglang_loses_the_tail_first_on_all_ranks_together(make_storage, kind, last_call):
+    assert store_on_ranks(make_storage, kind, last_call) == [4] * 4
+
+
+@pytest.mark.xfail(reason="a stage does not know the others' keys", raises=pytest.fail.Exception, strict=True)
+def test_sglang_loses_the_tail_first_on_all_stages_together(make_storage):
+    if min(pages := store_on_ranks(make_storage, "pipeline", "set")) < 4:
+        pytest.fail(f"the stages have {pages} of the prompt's pages")
+
+
 @pytest.fixture
 def groups(monkeypatch):
     """Each batch's group, and the one before it, numbered as they appear."""
@@ -1320,6 +1403,28 @@ class TestBetweenHosts:
             target = view(bytes(4))
             assert complete(reader, reader.submit_batch_get(["a"], [target])) == (True, [True])
         assert bytes(target) == b"page"
+
+    def test_lmcache_has_no_new_tenant_wait_on_a_former_member(self, one_cluster, monkeypatch):
+        def is_stored(tenant):
+            key = f"model@00000000@0@{'0' * 64}@{tenant}"
+            return complete(connector, connector.submit_batch_set([key], [view(b"page")]))[0]
+
+        def open_cache(cache, *arguments, **options):
+            openers.append(threading.current_thread().name)
+            if is_refused:
+                raise Unavailable("head 0 is no member of the pool-wide cache")
+            really_open(cache, *arguments, **options)
+
+        options = {"namespace": "rev-1", "directory": one_cluster.dir, "timeout": 20, "shared": True}
+        openers, is_refused, really_open = [], True, Cache.__init__
+        with closing(Connector(head=0, namespace_per_salt=True, **options)) as connector:
+            assert is_stored("known")
+            monkeypatch.setattr(Cache, "__init__", open_cache)
+            assert not any(map(is_stored, "abcde")) and is_stored("known")
+            assert sum("open" not in name for name in openers) == 1  # by a thread that serves batches
+            is_refused = False
+            wait_until(lambda: is_stored("a"))
+            assert is_stored("b")
 
     def test_sglang_finds_a_stages_pools_beside_a_server_that_has_fewer(self, make_storage):
         def stage(rank, head, has_draft):

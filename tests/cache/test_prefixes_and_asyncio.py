@@ -2,9 +2,12 @@
 
 import asyncio
 import inspect
+import os
 import select
+import subprocess
+import sys
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -12,7 +15,7 @@ import tenure.aio
 from fixtures import PATIENT
 from tenure.cache import Cache
 from tenure.plugins.lmcache import Connector
-from values import KIB, MIB, value_of
+from values import KIB, MIB, forks, spawn_user, value_of
 
 PAGE = 512 * KIB
 
@@ -103,6 +106,80 @@ def test_a_cancelled_call_ends_before_its_caller_goes_on(one_cluster, open_cache
             assert (was_over, call.cancelled(), buffer) == (False, True, b"value")
 
     asyncio.run(use())
+
+
+def test_an_await_lets_go_of_its_buffer(one_cluster, open_cache):
+    assert open_cache(one_cluster).set("key", b"value")
+
+    async def use():
+        async with tenure.aio.Cache(one_cluster.dir, 0, timeout=PATIENT) as cache:
+            for key in ["key", "k" * 1025] * 300:
+                buffer = bytearray(8)
+                with suppress(ValueError):
+                    await cache.get_into(key, memoryview(buffer))
+                buffer.clear()  # a BufferError while there is a view
+
+    asyncio.run(use())
+
+
+def test_no_awaited_get_waits_behind_sets(one_cluster, open_cache):
+    assert open_cache(one_cluster).set("key", b"value")
+    go = threading.Event()
+
+    def late_items():
+        go.wait()
+        yield from ()
+
+    async def use():
+        async with tenure.aio.Cache(one_cluster.dir, 0, timeout=PATIENT) as cache:
+            sets = asyncio.gather(*(cache.set_many(late_items()) for _ in range(40)))
+            get = asyncio.create_task(cache.get("key"))
+            done, _ = await asyncio.wait([get], timeout=PATIENT)
+            go.set()
+            await sets
+            assert done and get.result() == b"value"
+
+    asyncio.run(use())
+
+
+def test_awaited_calls_outlive_the_main_thread(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    program = f"""
+import asyncio, threading, tenure.aio
+cache = tenure.aio.Cache({str(one_cluster.dir)!r}, 0, timeout={PATIENT})
+assert asyncio.run(cache.set("first", b"value"))
+def serve():
+    threading.main_thread().join()
+    asyncio.run(cache.set("second", b"value"))
+threading.Thread(target=serve).start()
+"""
+    subprocess.run(
+        [sys.executable, "-c", program], check=True, env=os.environ | {"PYTHONPATH": ":".join(sys.path)}
+    )
+    assert cache.get("second") == b"value"
+
+
+@forks
+@pytest.mark.parametrize(
+    "at_the_fork",
+    [
+        "cache._opening.acquire()",  # as a thread has that is opening it
+        "asyncio.run(cache.set('first', b'')); os.getpid = lambda same=os.getpid(): same",
+    ],
+    ids=["opening", "with the same pid"],
+)
+def test_a_forked_child_can_await_calls(one_cluster, open_cache, at_the_fork):
+    cache = open_cache(one_cluster)
+    assert spawn_user(one_cluster).execute(f"""
+import asyncio, signal, tenure.aio
+cache = tenure.aio.Cache({str(one_cluster.dir)!r}, 0, timeout={PATIENT})
+{at_the_fork}
+if os.fork() == 0:
+    signal.alarm(50)
+    os._exit(not asyncio.run(cache.set("key", b"value")))
+result = os.wait()[1] == 0
+""")
+    assert cache.get("key") == b"value"
 
 
 def test_lmcache_can_give_each_salt_a_namespace(one_cluster, open_cache):

@@ -6,10 +6,8 @@ import difflib
 import hashlib
 import json
 import logging
-import os
 import sys
-import weakref
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 from tenure.cache import _options
@@ -68,18 +66,3 @@ def describe(thing: object, *fields: str) -> list[str]:
 def version_of(stack: str) -> list[str]:
     """For a digest. The cache outlives a server, and an upgrade may reorder a page's bytes unannounced."""
     return describe(sys.modules.get(stack), "__version__")
-
-
-def call_in_forked_children(method: Callable[[], None]) -> None:
-    """While its object lives. A child has neither its parent's jobs, nor the threads that hold locks."""
-    _after_fork.add(weakref.WeakMethod(method, _after_fork.discard))
-
-
-def _forked() -> None:
-    for reference in [*_after_fork]:
-        if method := reference():
-            method()
-
-
-_after_fork: set[Any] = set()
-os.register_at_fork(after_in_child=_forked)

@@ -12,16 +12,18 @@ import os
 import re
 import sys
 import threading
+import weakref
 from collections.abc import Callable
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
+from tenure import Error
 from tenure._native import MAX_CACHE_KEY_BYTES
-from tenure._threads import Threads
+from tenure._threads import Threads, call_in_forked_children
 from tenure.cache import Key, _options
 from tenure.plugins import (
     cache_options,
-    call_in_forked_children,
     check_names,
     log,
     thread_count,
@@ -44,6 +46,70 @@ _RANK_AND_GROUP = re.compile(r"@[0-9a-f]{8}@(?:[0-9a-f]{1,7}@)?")
 _MOST_OPEN = 256  # of the salts' namespaces. One that is closed keeps its values
 
 _os: Any = os  # Debian 12's mypy knows nothing of eventfd
+
+
+class _Ranks:
+    """Each model's ranks and groups of layers, as far as keys have shown them. LMCache stores them apart."""
+
+    def __init__(self) -> None:
+        self._by_model: dict[str, dict[str, None]] = {}
+
+    def note(self, keys: list[str]) -> None:
+        for key in keys:
+            if isinstance(key, str) and (found := _RANK_AND_GROUP.search(key)):
+                self._by_model.setdefault(key[: found.start()], {})[found[0]] = None
+
+    def keys_of(self, chunks: list[Key], _: Key) -> list[list[Key]]:
+        def keys(tokens: Key) -> list[Key]:
+            model, _, rest = tokens.partition("@") if isinstance(tokens, str) else ("", "", "")
+            return [_short(model + rank + rest) for rank in [*self._by_model.get(model, ())]] or [tokens]
+
+        return [*map(keys, chunks)]
+
+
+class _Salts:
+    """Each salt's cache. Opening one waits for a pool in trouble, so after a failure no batch waits for that:
+    those of new salts miss, and have a thread try again until it succeeds.
+    """
+
+    def __init__(self, open_cache: Callable[[str], PromptCache]) -> None:
+        self._open_cache = open_cache
+        self._open: weakref.WeakValueDictionary[str, PromptCache] = weakref.WeakValueDictionary()
+        self._keep = functools.lru_cache(_MOST_OPEN)(lambda cache: None)
+        self._opener = Threads(1, "tenure-lmcache-open")
+        self._is_failing = False
+        self._attempt: Future[Any] | None = None
+        call_in_forked_children(self._forget_parent)
+
+    def cache_of(self, salt: str) -> PromptCache | None:
+        if cache := self._open.get(salt):
+            self._keep(cache)
+            return cache
+        if not self._is_failing:
+            return self._try_to_open(salt)
+        if self._attempt is None or self._attempt.done():
+            self._attempt = self._opener.submit(self._try_to_open, salt)
+        return None
+
+    def close(self) -> None:
+        self._opener.shutdown()
+        self._attempt = None
+        self._keep.cache_clear()
+
+    def _try_to_open(self, salt: str) -> PromptCache | None:
+        try:
+            cache = self._open.setdefault(salt, self._open_cache(salt))
+        except Error as error:
+            if not self._is_failing:
+                log.warning("cannot open the namespace of a cache salt: %s", error)
+            self._is_failing = True
+            return None
+        self._keep(cache)
+        self._is_failing = False
+        return cache
+
+    def _forget_parent(self) -> None:
+        self._attempt = None
 
 
 class Connector:
@@ -69,14 +135,15 @@ class Connector:
                 'upgrade LMCache to 0.5.8 or later, or if no request has one, add "no_adapters": true to '
                 "adapter_params"
             )
-        self._by_salt = _is_on("namespace_per_salt", namespace_per_salt)
+        by_salt = _is_on("namespace_per_salt", namespace_per_salt)
         # Only in LMCache's server do the keys come from engines. Any other program answers for its own.
         self._needs_tag = not _is_on("untagged_keys", untagged_keys) and "lmcache" in sys.modules
         self._complain = functools.cache(log.error)  # once
-        open_cache = functools.partial(PromptCache, _tokens_of, **cache_options(options))
+        self._ranks = _Ranks()
+        open_cache = functools.partial(PromptCache, _tokens_of, self._ranks.keys_of, **cache_options(options))
         self._cache = open_cache(namespace=weights)
-        self._salted = functools.lru_cache(_MOST_OPEN)(
-            lambda salt: open_cache(namespace=_short(f"{weights}/{salt}"))
+        self._salts = (
+            _Salts(lambda salt: open_cache(namespace=_short(f"{weights}/{salt}"))) if by_salt else None
         )
         self._threads = Threads(threads, "tenure-lmcache")
         self._ids = itertools.count(1)
@@ -123,7 +190,7 @@ class Connector:
         unwanted = list(keys)
 
         def delete() -> _Outcome:
-            found = self._in_namespaces(PromptCache.delete_many, unwanted)
+            found = self._in_namespaces(PromptCache.delete_many, unwanted, failed=None)
             # LMCache lowers its count of usage only for True, so that is said of an evicted key too.
             return *_verdict(found.count(None), "deleted"), [each is not None for each in found]
 
@@ -139,7 +206,8 @@ class Connector:
     def close(self) -> None:
         """Waits for the batches that have begun, and drops the rest."""
         self._threads.shutdown()
-        self._salted.cache_clear()
+        if self._salts:
+            self._salts.close()
         self._cache.close()
         with self._lock:
             self._ready = []
@@ -154,20 +222,25 @@ class Connector:
         return keys
 
     def _in_namespaces(
-        self, call: Callable[..., list[Any]], keys: list[str], *views: list[memoryview]
+        self,
+        call: Callable[..., list[Any]],
+        keys: list[str],
+        *views: list[memoryview],
+        failed: bool | None = False,
     ) -> list[Any]:
         """Calls it for each salt's keys and their buffers, and returns the outcomes in the keys' order."""
-        if not self._by_salt or any(len(each) != len(keys) for each in views):  # the call refuses the latter
+        self._ranks.note(keys)
+        if not self._salts or any(len(each) != len(keys) for each in views):  # the call refuses the latter
             return call(self._cache, [*map(_short, keys)], *views)
         places: dict[str, list[int]] = {}
         for at, key in enumerate(keys):
             places.setdefault(_salt_of(key), []).append(at)
         outcomes: dict[int, Any] = {}
         for salt, some in places.items():
-            cache = self._salted(salt) if salt else self._cache
-            own = [_short(keys[at]) for at in some], *([each[at] for at in some] for each in views)
-            outcomes.update(zip(some, call(cache, *own), strict=True))
-        return [outcomes[at] for at in range(len(keys))]
+            if cache := self._salts.cache_of(salt) if salt else self._cache:
+                own = [_short(keys[at]) for at in some], *([each[at] for at in some] for each in views)
+                outcomes.update(zip(some, call(cache, *own), strict=True))
+        return [outcomes.get(at, failed) for at in range(len(keys))]
 
     def _forget_parent(self) -> None:
         self._lock, self._ready = threading.Lock(), []

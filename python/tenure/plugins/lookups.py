@@ -6,8 +6,7 @@ import time
 from collections import OrderedDict
 from concurrent.futures import Future
 
-from tenure._threads import Threads
-from tenure.plugins import call_in_forked_children
+from tenure._threads import Threads, call_in_forked_children
 from tenure.plugins.prompts import REMEMBERED, PromptCache
 
 # An answer is asked for again after the first of these. Requests that had begun by then use it until the

@@ -5,10 +5,11 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import importlib
+import itertools
 import threading
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
@@ -35,16 +36,21 @@ _LONGEST_GUESS = 4 * _FULL_BATCH  # pages
 _CLEAR_WITHIN = 10.0  # seconds, which outlast a device's restart
 _PREFIX = 2 * len(digest())  # of each key: the layout and the pool's format
 # Which of these exist depends on SGLang's version, and on the kind of attention.
-_CONFIG_FIELDS = ("pp_size", "attn_cp_rank", "attn_cp_size")
+_CONFIG_FIELDS = ("pp_size", "attn_cp_size")
 _POOL_FIELDS = (
     *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
     *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
     *("temporal_dtype", "temporal_state_shape", "conv_state_shapes"),
-    *("dcp_rank", "dcp_size", "dsa_kv_cache_store_fp8"),
+    *("dcp_size", "dsa_kv_cache_store_fp8"),
 )
 _OWN_OPTIONS = ("interface_v1", "kv_cache_dtype", "no_adapters_or_salts")
 # How the names begin that SGLang itself reads in the extra config.
 _SGLANGS_OPTIONS = ("backend_name", "module_path", "class_name", "tp_lcm_size", "prefetch_", "hicache_")
+
+
+class _Rank(NamedTuple):
+    tensor: int
+    context: int
 
 
 class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
@@ -76,9 +82,11 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         model, sizes = (namespace, storage_config.model_name), describe(storage_config, *_CONFIG_FIELDS)
         self._server = Server()
         self._layout = digest(*model, sizes, direct, tokens_alone)
-        self._rank = None if storage_config.is_mla_model else storage_config.tp_rank
+        self._rank = _Rank(storage_config.tp_rank, getattr(storage_config, "attn_cp_rank", 0) or 0)
         self._stage = getattr(storage_config, "pp_rank", None)
-        self._cache = PromptCache(lambda key: key[_PREFIX:], namespace=namespace, **cache_options(extra))
+        self._cache = PromptCache(
+            lambda key: key[_PREFIX:], self._keys_of, namespace=namespace, **cache_options(extra)
+        )
         self._stages = Stages(self._cache)
         is_shared = _options.flag("shared", given.get("shared", False))
         self._sees_all_stages = is_shared or self._server.arguments.get("nnodes", 1) == 1
@@ -87,7 +95,8 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
         self._latest = threading.local()  # with which pages the thread's latest stores ended
         self._pools: dict[str, Any] = {}
-        self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
+        self._formats: dict[str, dict[_Rank, str]] = {}  # by pool; a part of each of its keys
+        self._starts_for: tuple[str, dict[_Rank, dict[str, str]]] = "", {}  # one name of the server's
         self._kinds: dict[str, str] = {}  # by pool; its name in the stages' notes
         self._pipeline = ""  # what all stages' formats have in common
 
@@ -214,29 +223,54 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
                 f'the host pool "{name}" differs between ranks, but for an MLA model SGLang stores only rank '
                 "0's, so no prompt would ever hit: use a draft model with MLA too, or none"
             )
-        self._formats[name] = digest(
-            name,
-            None if name == _KV else self._formats.get(_KV),
-            type(pool).__name__,
-            sorted(types),
-            describe(pool, *_POOL_FIELDS),
-            (self._config.tp_rank, self._config.tp_size) if divided else None,
-        )
+        tensor_ranks, context_ranks = self._config.tp_size, getattr(self._config, "attn_cp_size", 1) or 1
+        dcp_rank, dcp_size = (getattr(pool, each, 0) or 0 for each in ("dcp_rank", "dcp_size"))
+        ranks = {self._rank, *map(_Rank._make, itertools.product(range(tensor_ranks), range(context_ranks)))}
+        self._formats[name] = {
+            rank: digest(
+                name,
+                None if name == _KV else self._formats.get(_KV, {}).get(rank),
+                type(pool).__name__,
+                sorted(types),
+                describe(pool, *_POOL_FIELDS),
+                # Neighbouring ranks take turns at the tokens.
+                (dcp_rank + rank.tensor - self._rank.tensor) % dcp_size if dcp_size else dcp_rank,
+                (rank.tensor, tensor_ranks) if divided else None,
+            )
+            for rank in sorted(ranks)
+        }
+        self._starts_for = "", {}
         self._pools[name] = pool
         self._kinds[name] = name + str(getattr(pool, "temporal_dtype", ""))
         if name == _KV:
             shape = describe(pool, "layout", "page_size", "dcp_rank", "dcp_size")
             self._pipeline = digest(sorted(types), shape)
 
-    def _layout_of(self, stage: object) -> str:
-        ranks = None if self._rank is None else (self._rank, self._config.tp_size)
-        return digest(self._layout, self._server.name(), str(stage), ranks)
+    def _layout_of(self, stage: object, rank: _Rank | None = None) -> str:
+        tensor, context = rank or self._rank
+        heads = None if self._config.is_mla_model else (tensor, self._config.tp_size)
+        return digest(self._layout, self._server.name(), str(stage), heads, context)
+
+    def _starts(self) -> dict[_Rank, dict[str, str]]:
+        """How the keys begin, for each rank of this stage and each pool."""
+        known_for, starts = self._starts_for
+        if (server := self._server.name()) != known_for:
+            starts = {}
+            for name, formats in self._formats.items():
+                for rank, kind in formats.items():
+                    starts.setdefault(rank, {})[name] = self._layout_of(self._stage, rank) + kind
+            self._starts_for = server, starts
+        return starts
 
     @property
     def _prefixes(self) -> dict[str, str]:
-        """By pool, how its keys begin."""
-        layout = self._layout_of(self._stage)
-        return {name: layout + kind for name, kind in self._formats.items()}
+        return self._starts().get(self._rank, {})
+
+    def _keys_of(self, pages: list[str], like: str) -> list[list[str]]:
+        starts = [*dict.fromkeys(start for pools in self._starts().values() for start in pools.values())]
+        if like[:_PREFIX] not in starts:
+            starts = self._stages.beside(like[:_PREFIX])
+        return [[start + page for start in starts] for page in pages]
 
     def _announce_stage(self) -> None:
         if self._stage:
@@ -274,9 +308,6 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         continues = how == last_how and len(so_far) < longest
         before = [start + key for key in prefix] if prefix else so_far if continues else []
         done = how(own, *pages, before)
-        if len(prefixes) > 1:  # a page needs its parts in all of them
-            tail_first = (key[_PREFIX:] for key in reversed(before + own))
-            self._cache.touch_many(pool + key for key in tail_first for pool in prefixes.values())
         if not prefix and len(keys) == _FULL_BATCH and all(done):
             vars(self._unfinished)[start] = how, prefix, before + own
         return done

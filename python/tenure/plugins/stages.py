@@ -34,5 +34,11 @@ class Stages:
                 self._known[stage] = self._known.get(stage, {}) | notes
         return self._known.get(stage)
 
+    def beside(self, prefix: str) -> list[str]:
+        """The prefixes of all pools of the stage that has this one."""
+        return next(
+            ([*pools.values()] for pools in [*self._known.values()] if prefix in pools.values()), [prefix]
+        )
+
     def _read(self, key: str) -> bytes | None:
         return self._cache.get(key) if self._cache.exists(key) else None

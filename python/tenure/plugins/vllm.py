@@ -17,11 +17,10 @@ from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # ty
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
-from tenure._threads import Threads
+from tenure._threads import Threads, call_in_forked_children
 from tenure.cache import _options
 from tenure.plugins import (
     cache_options,
-    call_in_forked_children,
     check_names,
     describe,
     digest,
@@ -215,11 +214,13 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         began, size = time.monotonic(), self._chunk_bytes
         try:
             places = getattr(job, _PLACES[0] if hasattr(job, _PLACES[0]) else _PLACES[1])
-            starts = (int(number) * size for number in places)
+            # vLLM gives a store's keys as a set.
+            chunks = sorted(zip(job.keys, places, strict=True), key=lambda each: positions.get(each[0], 0))
+            keys, starts = [key for key, _ in chunks], (int(place) * size for _, place in chunks)
             views = [self._memory[at : at + size] for at in starts]
-            first = min((positions.get(key, 0) for key in job.keys), default=0)
+            first = positions.get(keys[0], 0) if keys else 0
             before = sorted((at, prefix + key) for key, at in positions.items() if at < first)
-            moved = move([prefix + key for key in job.keys], views, [key for _, key in before])
+            moved = move([prefix + key for key in keys], views, [key for _, key in before])
         except Exception:  # vLLM would keep the job's chunks for ever if it got no result
             log.exception("cannot move the chunks of vLLM's job %d", job.job_id)
             return JobResult(job_id=job.job_id, success=False)
@@ -227,7 +228,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         result.transfer_time, result.transfer_bytes = time.monotonic() - began, sum(moved) * size
         if move == self._load and not result.success:
             # A key may be named twice, and be evicted between its two loads.
-            failed = {key for key, loaded in zip(job.keys, moved, strict=True) if not loaded}
+            failed = {key for key, loaded in zip(keys, moved, strict=True) if not loaded}
             result.successful_keys = [key for key in job.keys if key not in failed]
         return result
 
