@@ -11,6 +11,9 @@ std::string name_for(CacheEvent event, const auto& id, std::string_view label) {
   return fmt::format("{}{}:{}:{}", kCacheCountPrefix, kCacheEvents[raw(event)], id, label);
 }
 
+// It changes whenever a name may have got another id.
+uint64_t ids_in(const Index& index) { return index.header().id + index.annex().aliases.load(); }
+
 std::string label_of(const SpaceName& name) {
   const std::string_view text = name.text.empty() ? kDefaultNamespace : name.text;
   return fmt::format("{}{}", text.substr(0, kMostLabelBytes), name.shared ? kSharedSuffix : "");
@@ -43,7 +46,7 @@ void UserCounts::copy_to(std::shared_ptr<agent::CountFile> file) {
 
 void UserCounts::enter(const CacheOptions& options, OpenCache& cache, const Index* index) {
   if (index == nullptr || !ledger_) return;
-  const uint64_t ids = index->header().id + index->annex().aliases;
+  const uint64_t ids = ids_in(*index);
   if (cache.entered_in == ids && (cache.row == nullptr || cache.row->space == cache.id)) return;
   const SpaceName name(options);
   cache = {cache.space, ledger_->enter(name, *index), name.id_in(*index), ids};
@@ -107,7 +110,7 @@ void UserCounts::report(Worker& worker, const Index* index) {
   std::vector<std::pair<std::string, uint64_t>> news;
   {
     const MutexLock lock(mutex_);
-    const uint64_t id = index != nullptr ? index->header().id + index->annex().aliases : 0;
+    const uint64_t id = index != nullptr ? ids_in(*index) : 0;
     if (std::exchange(reported_in_, id) == id) return;
     enter_all(index);
     for (auto& [name, space] : spaces_) {

@@ -34,9 +34,12 @@ class StakeLoad : public std::enable_shared_from_this<StakeLoad> {
                 .others = own.others} {}
 
   void begin() {
-    load({{session_.layout().header.start + RulesFront::kOffset, sizeof(RulesFront)}}, &StakeLoad::on_front);
+    const Layout& layout = session_.layout();
+    load({{layout.header.start + RulesFront::kOffset, sizeof(RulesFront)},
+          {layout.members.at(raw(session_.identity().head)), sizeof(MemberSetting)}},
+         &StakeLoad::on_front);
     if (answer_.count == 0) return;
-    load({{session_.layout().keepers.start, sizeof(KeeperRoll)}}, &StakeLoad::on_roll);
+    load({{layout.keepers.start, sizeof(KeeperRoll)}}, &StakeLoad::on_roll);
     load_rows();
   }
 
@@ -45,14 +48,15 @@ class StakeLoad : public std::enable_shared_from_this<StakeLoad> {
     ++loads_;
     session_.claims().send(Op::kLoad, bytes_of_all(ranges), {},
                            [then = std::move(then), self = shared_from_this()](const ReplyView& reply) {
-                             if (reply.status != Status::kOk) return;
-                             then(*self, reply);
+                             if (reply.status != Status::kOk && reply.status != Status::kDenied) return;
+                             reply.status == Status::kOk ? then(*self, reply) : self->on_denial();
                              if (--self->loads_ == 0) self->all_->answers.push_back(std::move(self->answer_));
                            });
   }
 
   void on_front(const ReplyView& reply) {
     const auto front = read_as<RulesFront>(reply.payload);
+    answer_.is_member = read_as<MemberSetting>(reply.payload.subspan(sizeof front)).is_member();
     answer_.version = front.version;
     answer_.now = reply.now;
     answer_.heard_at = Instant::clock::now();
@@ -61,6 +65,12 @@ class StakeLoad : public std::enable_shared_from_this<StakeLoad> {
     if (front.used == 0) return;
     load({{session_.layout().rules.start, std::min(front.used, kMaxRuled) * sizeof(RulesRecord)}},
          &StakeLoad::on_records);
+  }
+
+  // Of the roll, since the host is no longer a member. It still learns the rules.
+  void on_denial() {
+    answer_.others.clear();
+    answer_.count = 0;
   }
 
   void on_records(const ReplyView& reply) { answer_.records = read_all<RulesRecord>(reply.payload); }

@@ -87,9 +87,10 @@ Json list_namespaces(const std::filesystem::path& socket, bool has_keeper) {
 
 Json clear_namespace(const std::filesystem::path& socket, int64_t keepers, uint64_t hash, bool only_untold) {
   const auto index = map_index(weakly_canonical(socket));
-  if (keepers > (index ? 1 : 0))
+  if (keepers > (index ? 1 : 0)) {
     return {
         {"failure", "a keeper runs there whose index its agent cannot find, as after a change of `socket`"}};
+  }
   if (!index) return {{"erased", 0}, {"arrivals", 0}, {"owners", Json::array()}};
   const NamespaceId id = cache::shared_id(hash);
   const std::optional<uint64_t> arrivals = index->arrivals();

@@ -117,9 +117,10 @@ std::vector<DeviceIndex> devices_of(Head head, const control::Summary& status) {
 Task<HostAnswers> ask_hosts(std::shared_ptr<control::PoolView> view, control::Summary status,
                             AgentTopic topic, const char* field, std::map<Head, uint64_t> subjects) {
   std::map<Head, Task<AgentAnswer>> questions;
-  for (const auto& [head, subject] : subjects)
+  for (const auto& [head, subject] : subjects) {
     questions[head] =
         ask_agent(view->services, devices_of(head, status), head, topic, kRoomForNames, subject);
+  }
   HostAnswers answers;
   for (auto& [head, question] : questions) {
     const AgentAnswer answer = co_await question;

@@ -38,11 +38,11 @@ int list(const Common& common) {
   std::string text = fmt::format(kRow, "VALUES", "SIZE", "COLDEST", "HITS", "MISSES", "EVICTIONS", "LIMIT",
                                  "FLOOR", "MAX-AGE", "SCOPE", "NAME");
   for (const Json& row : listing["namespaces"]) {
+    const std::string name = printable(row["name"]);
     text += fmt::format(kRow, printable(row["values"]), size(row["bytes"]), time(row["coldest_s"]),
                         printable(row["hits"]), printable(row["misses"]), printable(row["evictions"]),
                         size(row["limit"]), size(row["floor"]), time(row["max_age_s"]),
-                        row["shared"] ? "shared" : "private",
-                        printable(row["name"] == "" ? "(the empty name)" : row["name"]));
+                        row["shared"] ? "shared" : "private", name.empty() ? "(the empty name)" : name);
   }
   for (const Json& host : listing["unanswered"]) {
     text += fmt::format("{} did not answer, and is left out: {}.\n", printable(host["host"]),
