@@ -17,7 +17,10 @@ Only the first two and the last were built. The others were rejected by reasonin
 | All that it stores within a second of a refusal, less the free room beyond a sixteenth | 150 MiB, in one run. It still counts sets at a limit, and room that the managers have already made |
 | Only what it evicts | A writer that has been fed evicts nothing, and so asks for nothing. Every other victim would be its own, and warm |
 | A level of free room, which members keep up | Needs no counts. But whoever else takes that room is fed too, four times a second |
-| **What it evicts or waits for, and again whatever it uses of that** | Chosen. It is a window: no more is on its way than the writer has lacked, or than its limit leaves. 124 MiB, in one run |
+| **What it evicts or waits for, and again whatever it uses of that** | Chosen. It is a window: no more is on its way than the writer has lacked, or than its limit leaves. 124 to 176 MiB |
+
+I took that rest for members' waste. But in the worst run they had shed nothing: the flooding host was below its share, and the managers made room for three times its pace.
+A keeper now tells its worker how far the namespace can grow, and wants no more. That left **70 MiB**, in two runs of two.
 
 A report carries a running count, so a member that misses one, or reads it twice, owes the same. The count of free blocks comes in the same load as the reports. The worker's own count can be minutes old in an idle keeper.
 
@@ -44,6 +47,7 @@ A private cache is always short of room, and does not count: it gives back what 
 
 Its members read the pace, and multiply it by up to a second. So the pace is now the blocks of one report, however short its period, and they shed too little and not too much.
 Its writers report no count. They are owed what they have been seen to grow by, plus one block.
+At first that included growth into free room just before the pool filled, and the test with both releases lost 18 blocks for 4.
 
 ## Hits
 

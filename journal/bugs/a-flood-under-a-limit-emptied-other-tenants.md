@@ -9,7 +9,8 @@ Models that tested 0.6.0 found three ways to it.
 | A writer lacked an added device. Another host lost all 300 values there, with 512 of 576 blocks free | Any refusal was taken for a full pool, and any block would do |
 
 **Fix.** A writer [asks for what it has lacked](../room-between-members.md), within its limit. Members owe that once, less the free room, and only on devices that have the writer's report.
+The managers had their part too: a keeper wanted three times its pace until its last claim. It now wants no more than the limit leaves. The flood costs 70 MiB.
 
-**Tests.** `Overflows.*` and `Accounts.*` in the cache's unit tests, `test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit_leaves`, and `tenure-cache-sim --evictions`.
+**Tests.** `Overflows.*` and `Accounts.*` in the cache's unit tests, `test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit_leaves` and the next two in its file, and `tenure-cache-sim --evictions`.
 
 **Cost.** Each exchange of ages loads 32 bytes more. A writer of 0.6.0 gets room more slowly, until it is upgraded.

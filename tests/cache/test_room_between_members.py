@@ -1,6 +1,7 @@
 """A member gives up room only for what another has lacked, and that one gets it."""
 
 import contextlib
+import itertools
 import subprocess
 import threading
 import time
@@ -86,6 +87,25 @@ def test_a_writer_that_turns_over_its_own_values_asks_for_no_more_than_its_limit
     flood(busy, 2, pause=0)
     assert idle.exists_many(keys).count(False) <= 2 * more * IN_BLOCK
     assert old_keeper in (None, busy.stats().keeper_pid, idle.stats().keeper_pid)
+
+
+def test_the_managers_take_no_more_for_a_newcomer_than_its_limit_can_fill(configure, open_cache):
+    cluster, limit = start_sharing(configure(hosts=3, size="512MiB", transport="tcp")), 24
+    cluster.tenure("namespace", "set", "limited", "--limit", f"{limit * 2}MiB")
+    others = [open_cache(cluster, head, shared=True) for head in (1, 2)]
+    for head, cache in enumerate(others):
+        fill(cache, head, 128)
+    time.sleep(3)
+    busy, batches = open_cache(cluster, 0, namespace="limited", shared=True), itertools.count()
+
+    def has_turned_over():
+        busy.set_many((f"{next(batches)}", PAGE) for _ in range(4 * IN_BLOCK))
+        return blocks_of(busy) >= limit and busy.stats().evictions > limit * IN_BLOCK
+
+    while not has_turned_over():
+        pass
+    time.sleep(2)
+    assert 256 - sum(map(blocks_of, others)) <= limit * 3 // 2
 
 
 def test_a_writer_asks_for_no_room_that_other_hosts_have_of_its_limit(cluster, open_cache):
