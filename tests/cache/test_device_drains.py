@@ -160,7 +160,6 @@ def test_the_count_outlasts_a_restart_of_the_keeper(configure, open_cache):
     cluster = start_members(configure, hosts=2, devices=2, size="64MiB")
     with only_on(cluster, 0):
         claim = when_granted(cluster.connect(1).claim, 1)
-    cluster.tenure("quota", 1, BLOCK)  # or a host that has just claimed has a share of the other device
     fill(cache := open_cache(cluster), "key", 24)
     with drain_of(cluster, 0) as counts:
         wait_until(lambda: cache.stats().values == 16 and cluster.status()["devices"][1]["free"] == 0)

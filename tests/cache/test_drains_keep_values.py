@@ -166,24 +166,24 @@ def begin_to_drain_host_0(cluster):
     wait_until(lambda: letters_from_the_heir() >= 2)
 
 
-def fill_both_devices(cluster, leaver, private, mover, worker=None):
+def fill_both_devices(cluster, leaver, private, mover):
     """Host 0 gets device 0, and host 1 the other. Returns the values, and a claim of the last block."""
     cluster.tenure("device", "drain", 1)
     values = fill(leaver, "left", 1, BLOCK)
     fill(private, "private", 15, BLOCK)
     cluster.tenure("device", "undrain", 1)
-    claim = when_granted((worker or cluster.connect(1)).claim, 1)
+    claim = when_granted(cluster.connect(1).claim, 1)
     return values | fill(mover, "own", 15, BLOCK), claim
 
 
 @pytest.mark.release_only
 def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(configure, member, open_cache):
     cluster, leaver, heir, silent = start_with_three_members(configure, member)
-    with cluster.connect(1) as worker:  # whose record could outlast its claim, and cost the heir a block
-        values, _ = fill_both_devices(cluster, leaver, open_cache(cluster), heir, worker)
+    values, claim = fill_both_devices(cluster, leaver, open_cache(cluster), heir)
     with keeper_paused(silent):
         begin_to_drain_host_0(cluster)
         cluster.tenure("device", "drain", 1, "--wait", "0s", check=False)
+        claim.release()
         assert not watch(lambda: heir.stats().evictions, 4)
     cluster.tenure("host", "drain", 0)
     cluster.tenure("device", "drain", 1)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <numeric>
 #include <optional>
 #include <vector>
 
@@ -42,6 +43,13 @@ struct WorkerUse {
 
 // A live host.
 struct HostUse {
+  BlockCount owned() const { return std::reduce(held_on.begin(), held_on.end()); }
+  BlockCount recorded() const {
+    BlockCount blocks = 0;
+    for (const WorkerUse& worker : workers) blocks += worker.record.held;
+    return blocks;
+  }
+
   Head head{};
   uint32_t weight = 1;
   std::optional<BlockCount> quota;  // less what it holds on devices that are not counted
@@ -51,6 +59,7 @@ struct HostUse {
   std::bitset<kMaxDevices> lacks;  // the devices to which it is not attached
   std::array<BlockCount, kMaxDevices> held_on{};
   std::bitset<kMaxDevices> drains{};  // the devices that its workers' `draining` is of
+  BlockCount uncounted = 0;           // what it holds on devices that are not counted
 };
 
 struct PoolUse {

@@ -1,7 +1,6 @@
 #include "daemons/manager/run_maker.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "control/offers/request.h"
 #include "control/pool/within.h"
@@ -38,8 +37,6 @@ BlockCount capacity_of(const PoolUse& pool) {
   for (const DeviceUse& use : pool.devices) capacity += use.counted ? use.capacity : 0;
   return capacity;
 }
-
-BlockCount held_by(const HostUse& host) { return std::reduce(host.held_on.begin(), host.held_on.end()); }
 
 bool has_run(const HostUse& host) {
   return std::ranges::any_of(host.workers, &WorkerRecord::lacks_a_run, &WorkerUse::record);
@@ -130,7 +127,7 @@ void RunMaker::note_waiters(const PoolUse& pool) {
   uint64_t weights = 0;
   for (const HostUse& host : pool.hosts) {
     if (has_run(host)) waited_at_[host.head] = now;
-    if (has_run(host) || held_by(host) > 0 || wishes_.contains(host.head)) weights += host.weight;
+    if (has_run(host) || host.owned() > 0 || wishes_.contains(host.head)) weights += host.weight;
   }
   // Each try of a run that waits leaves a wish too, and a refusal leaves one on each device.
   std::erase_if(waited_at_, [now](const auto& each) { return now >= each.second + kFiguresLast; });
@@ -149,14 +146,14 @@ void RunMaker::note_waiters(const PoolUse& pool) {
     const HostUse& host = pool.hosts[index];
     const BlockCount even = capacity_of(pool) * host.weight / std::max<uint64_t>(weights, 1);
     const auto terms = [&](Party party, BlockCount blocks) {
-      return RunTerms{party, host.head, blocks, held_by(host) + blocks > even};
+      return RunTerms{party, host.head, blocks, host.owned() + blocks > even};
     };
     for (size_t each = 0; each < host.workers.size(); ++each) {
       const WorkerRecord& record = host.workers[each].record;
       const Party party = party_of(host, host.workers[each]);
       // With ample room a listener may move its data. One that competes for room soon has as much again.
       const bool is_owed = record.has(is_short ? kCache | kListens : unsigned{kCache}) &&
-                           held_by(host) <= even && !(record.has(kPressed) && record.has(kActive));
+                           host.owned() <= even && !(record.has(kPressed) && record.has(kActive));
       if (const auto slowness = slowness_of(host.workers[each])) holders_[party] = {*slowness, is_owed};
       if (hopeful && hopeful->hosts[index].workers[each].record.lacks_a_run())
         note(terms(party, record.claim), host.lacks, record.device);
