@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "events.h"
+
 namespace tenure::sim {
 namespace {
 
 using Greed = User::Greed;
 
 constexpr Duration kJoining = 3s;
+constexpr Duration kRecovering = 3s;  // from an event, until all have dialled again and no device is late
 constexpr Duration kLongestWait = 2s;
 constexpr Duration kLongestWaitForRun = 3s;
 constexpr Duration kSteady = 10s;  // promise 12 applies after this
@@ -68,6 +71,7 @@ class FullPool {
     if (scene == Scene::kWait) wait_for_room(first, late);
     if (scene == Scene::kWait) wait_for_a_run(first, late);
     if (scene == Scene::kJoin) join(first, late);
+    if (scene == Scene::kRecover) recover(first, late);
     for (User* user : stage_.users()) user->close_reserve();
     stage_.await_calls();
     claim_after_the_rivals(*chance_.pick(able));
@@ -102,6 +106,38 @@ class FullPool {
                     due);
   }
 
+  // What is left of each device once it holds all the claims that it can. kDuePart allows for three claims.
+  BlockCount crumbs_of(BlockCount size) const {
+    BlockCount crumbs = 0;
+    for (const Server* server : world_.in_pool()) crumbs += server->witness.capacity % size;
+    return beyond(crumbs, 3 * size);
+  }
+
+  // No reading outlives its cause. A worker that has inserted all through an event doubles when its rival
+  // leaves, and halves when that returns.
+  void recover(User& first, User& late) {
+    const BlockCount size = some_size();
+    const Time begins = world_.now() + 2s;
+    const Time ends = begins + chance_.between(1, 10) * 1s;
+    const Time leaves = ends + kRecovering;
+    const Time returns = leaves + kJoining;
+    first.hoard({size, chance_.one_in(2) ? Greed::kReplaces : Greed::kTakes, returns + kJoining});
+    late.hoard({size, Greed::kReplaces, leaves});
+    run_until(begins);
+    const Runtime::Callback end_event = begin_an_event(stage_, first, ends);
+    run_until(ends);
+    end_event();
+    run_until(leaves + 100ms);
+    late.release_all();
+    run_until(returns);
+    const auto all = static_cast<double>(world_.blocks - crumbs_of(size));
+    expect("after an event, the host that is left", world_.blocks_of(first.head), kDuePart * all);
+    late.hoard({size, Greed::kReplaces, returns + kJoining});
+    run_until(returns + kJoining);
+    expect("after an event, the host that returns", world_.blocks_of(late.head), kDuePart * all / 2);
+    expect("after an event, the host that stayed", world_.blocks_of(first.head), kDuePart * all / 2);
+  }
+
   // One host takes the whole pool, and then another wants as much. They end up level, caches or not. On its
   // own host, a cache yields to a worker that is none.
   void join(User& first, User& late) {
@@ -116,10 +152,7 @@ class FullPool {
     late.hoard({size, std::array{Greed::kRetries, Greed::kWaits, Greed::kReplaces}[chance_.below(3)], end});
     run_until(joins + kJoining);
     scheduler_.count("hosts that joined a full pool");
-    // What is left of each device once it holds all the claims that it can. kDuePart allows for three claims.
-    BlockCount crumbs = 0;
-    for (const Server* server : world_.in_pool()) crumbs += server->witness.capacity % size;
-    crumbs = beyond(crumbs, 3 * size);
+    const BlockCount crumbs = crumbs_of(size);
     const double half = static_cast<double>(world_.blocks - crumbs) / 2;
     expect("the late host", world_.blocks_of(late.head), kDuePart * half);
     expect("the first host", world_.blocks_of(first.head), kDuePart * half);

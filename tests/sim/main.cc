@@ -18,8 +18,10 @@ int main(int argc, char** argv) {
   app.add_flag("--many-devices", many_devices, "Give each pool 5 to 64 devices, and not 1 to 3");
   using tenure::sim::Scene;
   std::optional<Scene> scene;
-  const std::map<std::string, Scene> scenes{
-      {"steady", Scene::kSteady}, {"wait", Scene::kWait}, {"join", Scene::kJoin}};
+  const std::map<std::string, Scene> scenes{{"steady", Scene::kSteady},
+                                            {"wait", Scene::kWait},
+                                            {"join", Scene::kJoin},
+                                            {"recover", Scene::kRecover}};
   app.add_option_function<std::string>(
          "--scene", [&](const std::string& name) { scene = scenes.at(name); },
          "Play only this scene of a full pool")

@@ -58,7 +58,8 @@ class Lateness {
   Instant stalled_at_ = Instant::min();
   Instant doubted_until_ = Instant::min();
   bool needed_ = false;
-  bool is_judged_ = false;  // since it became late
+  bool is_judged_ = false;          // since it became late
+  std::optional<Duration> unsure_;  // the last probe's wait, which may have been only the way
   std::optional<Runtime::Timer> next_probe_;
 };
 

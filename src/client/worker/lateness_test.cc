@@ -154,5 +154,15 @@ TEST_F(LateDevices, ASlowOneIsUsedWhenNoOtherAnswers) {
   EXPECT_EQ(changes, 0);
 }
 
+TEST_F(LateDevices, OneThatIsOnlyFarIsForgivenItsStalls) {
+  begin(2);
+  stall(0);
+  pool.lag[0] = 201ms;
+  pool.pass(20ms);
+  pool.lag[0] = 30ms;
+  pool.pass(3s);
+  EXPECT_EQ(router.prompt(), 0b11);
+}
+
 }  // namespace
 }  // namespace tenure::worker

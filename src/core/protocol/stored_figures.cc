@@ -14,8 +14,7 @@ To converted(const From& from) {
   To to;
   const auto fields = [](auto& each) {
     return std::tie(each.polled, each.most_reserved, each.leave, each.move, each.placed, each.kept,
-                    each.quota, each.holds_back, each.marked, each.counted, each.place, each.cause,
-                    each.shares);
+                    each.quota, each.flags, each.marked, each.counted, each.place, each.cause, each.shares);
   };
   fields(to) = fields(from);
   std::copy_n(from.free.begin(), kFirstDevices, to.free.begin());

@@ -8,6 +8,15 @@ namespace {
 using enum WorkerRecord::Flag;
 using control::Appetite;
 
+// One that evicts has no claim that stands, and finds room only by figures, on one device at a time. With
+// room for just its next step it would get its share too late. journal/debts-follow-refusals.md has numbers.
+constexpr BlockCount kStepsAhead = 4;
+
+BlockCount aim_of(const WorkerRecord& record) {
+  const bool grows = record.has(kEvicts) && record.want > 1;
+  return appetite_of(record).most + (grows ? (kStepsAhead - 1) * record.want : 0);
+}
+
 // What refused workers are about to claim.
 struct Wants {
   BlockCount all = 0;
@@ -23,7 +32,7 @@ Wants wants_within(const Division& division, auto most_of) {
     for (const WorkerUse& worker : host.workers) {
       const WorkerRecord& record = worker.record;
       if (record.has(kPressed | kMoves) || record.claim > 0)
-        sum += beyond(std::min(appetite_of(record).most, most_of(index, worker)), record.held);
+        sum += beyond(std::min(aim_of(record), most_of(index, worker)), record.held);
     }
     wants.all += wants.by_host.emplace_back(sum);
     if (sum > 0) wants.out_of_reach |= host.lacks;
@@ -55,7 +64,8 @@ std::vector<BlockCount> spread(BlockCount relief, std::span<const Appetite> debt
   const std::optional<double> level = control::fair_level(relief, debts);
   std::vector<BlockCount> parts;
   for (const Appetite& debt : debts)
-    parts.push_back(level ? std::min(debt.most, control::share_at(*level, debt.weight, parts.size())) : debt.most);
+    parts.push_back(level ? std::min(debt.most, control::share_at(*level, debt.weight, parts.size()))
+                          : debt.most);
   return parts;
 }
 

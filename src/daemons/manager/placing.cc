@@ -40,7 +40,9 @@ void Placing::tell(size_t host, Figures& figures) const {
   figures.placed = host == placed_.first ? placed_.second : 0;
   tell_waiters(division_.pool.hosts[host], figures);
   const bool is_modest = division_.is_modest(host);
-  if (is_modest && !insists_ && yielding_host_ != host) figures.leave = 0;
+  if (is_modest && !insists_) {
+    yielding_host_ == host ? void(figures.flags |= Figures::kOnlyCachesLeave) : void(figures.leave = 0);
+  }
   // A host that is asked to move blocks may never claim them again, so for a rich one only busy peers are.
   if (for_rich_ && (is_modest || division_.hosts[host].pressing == 0)) figures.move = 0;
   if (for_a_host_) limit_move(host, figures);

@@ -24,7 +24,7 @@ std::optional<unsigned> slowness_of(const WorkerUse& worker) {
   if (!worker.recorded || worker.record.has(kFirm)) return std::nullopt;
   if (worker.record.has(kListens)) return Holder::kListener;
   if (!worker.record.has(kEvicts)) return 64;
-  return worker.record.want > 0 ? std::optional(16U) : std::nullopt;
+  return worker.record.want > 0 ? std::optional(Holder::kEvicting) : std::nullopt;
 }
 
 Clearing::Party party_of(const HostUse& host, const WorkerUse& worker) {

@@ -69,6 +69,23 @@ TEST(WaitingRuns, LoseNoTimeOnDevicesThatAreTooSmall) {
   EXPECT_TRUE(TestHost(pool, 1).claim(run_of(kSegmentBlocks), 1s));
 }
 
+TEST(WaitingRuns, GetAPlaceAmongTheBlocksOfTheirOwnBusyWorker) {
+  ManagedPool pool(1, 1024);
+  Listener cache(pool, 0);
+  while (cache.claim({1})) continue;
+  std::shuffle(cache.held.begin(), cache.held.end(), std::mt19937(cache.held.size()));
+  bool granted = false;
+  cache.core.claim(run_of(64), 10s,
+                   [&granted](const Result<worker::Handle>& claim) { granted = claim.ok(); });
+  for (const Instant end = pool.now() + 8s; !granted && pool.now() < end;) {
+    cache.core.stock().drop({cache.held.front().detach(), false, true});
+    cache.held.erase(cache.held.begin());
+    cache.core.attend();
+    cache.claim({1});
+  }
+  EXPECT_TRUE(granted);
+}
+
 // Each has half of the pool.
 class TwoListeners : public testing::TestWithParam<bool> {
  protected:

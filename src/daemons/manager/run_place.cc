@@ -20,8 +20,10 @@ uint64_t cost_of(Word word, const RunTerms& terms, const Holders& holders) {
   const auto found = party ? holders.find(*party) : holders.end();
   if (found == holders.end()) return kNever;
   const Holder& holder = found->second;
-  // It may be doing nothing but wait.
-  if (party == terms.party && holder.slowness != Holder::kListener) return kNever;
+  // One that does not evict may be doing nothing but wait. So may one that did until just now, so its blocks
+  // come last.
+  if (party == terms.party && holder.slowness != Holder::kListener)
+    return holder.slowness == Holder::kEvicting ? kNever / 2 / (terms.blocks + Clearing::kGroup) : kNever;
   const bool is_spared = holder.is_owed && terms.is_rich && word.owner().head() != terms.head;
   return is_spared ? kNever / std::max<BlockCount>(terms.blocks / kOwedPart, 1) : holder.slowness;
 }

@@ -12,6 +12,7 @@ namespace tenure::manager {
 // A worker that can be counted on to let go of a given block.
 struct Holder {
   static constexpr unsigned kListener = 1;
+  static constexpr unsigned kEvicting = 16;
 
   unsigned slowness = kListener;
   bool is_owed = false;  // it would lose those values, though its host is below an even share

@@ -17,7 +17,7 @@ TEST_P(OldFigures, AreLoadedAgainBeforeTheyRefuseASettledWorkersClaim) {
     core.update(grant_on_new_devices(pool, 2, 1000));
     const auto publish = [&](uint32_t share) {
       Figures figures{.polled = device::kStart + pool.now().time_since_epoch(), .counted = 3};
-      figures.holds_back = 1;
+      figures.flags = Figures::kHoldsBack;
       figures.shares[0] = share;
       pool.rigs[0].manager.send_store(pool.rigs[0].layout.figures.at(0), encode_figures(figures, 2));
     };

@@ -11,7 +11,8 @@ namespace tenure::worker {
 class Victims {
  public:
   // Victims on a late device give no usable block, so an outage must not cost a cache many. An insert may be
-  // a take from the stock and then a claim, and ends at most four in all.
+  // a take from the stock and then a claim, and ends at most four in all. LateToll bounds the sum of all
+  // calls.
   static constexpr unsigned kLateForStock = 1;
   static constexpr unsigned kLateForClaim = 3;
 
@@ -26,6 +27,7 @@ class Victims {
     } else if (victim->tenancy->session.late()) {
       late_on_.set(victim->tenancy->device);
       ++late_;
+      victim->tenancy->toll->charge(victim->tenancy->device, victim->entries.size());
     } else {
       gave_on_.set(victim->tenancy->device);
       const auto earmark = earmarks.find(victim->tenancy->device);
@@ -38,7 +40,7 @@ class Victims {
 
   BlockCount given() const { return given_; }
   DeviceSet gave_on() const { return gave_on_; }
-  bool may_go_on() const { return !ran_out_ && late_ < most_late_; }
+  bool may_go_on() const { return !ran_out_ && late_ < most_late_ && !(toll && toll->is_spent()); }
   bool may_go_on_later() const { return !ran_out_; }  // once the late devices answer
   // The late devices for whose sake no more may end.
   DeviceSet held_up_by() const { return ran_out_ || may_go_on() ? DeviceSet() : late_on_; }
@@ -48,6 +50,7 @@ class Victims {
     late_on_ = {};
   }
 
+  std::shared_ptr<const LateToll> toll;                 // if the call should look at it after each victim
   std::map<size_t, std::shared_ptr<Earmark>> earmarks;  // by device, if the victims are to be kept
 
  private:

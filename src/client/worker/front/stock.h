@@ -56,7 +56,7 @@ class Stock {
     int64_t credit = INT32_MAX;  // what the stock can get with no victim, less its level
   };
 
-  explicit Stock(HoldingLedger& ledger) : ledger_(ledger) {}
+  Stock(HoldingLedger& ledger, const LateToll& toll) : ledger_(ledger), toll_(toll) {}
   Stock(const Stock&) = delete;
   Stock& operator=(const Stock&) = delete;
   ~Stock();
@@ -106,6 +106,7 @@ class Stock {
   BlockCount blocks_on(DeviceSet devices) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(ledger_.lock);
 
   HoldingLedger& ledger_;
+  const LateToll& toll_;
   alignas(64) std::atomic<bool> has_news_ = false;
   alignas(64) std::atomic<bool> has_woken_ = false;  // a busy middle polls this line alone
   alignas(64) bool watched_

@@ -34,6 +34,9 @@ constexpr Duration kShortPause = 10ms;
 constexpr Duration kLongPause = 250ms;
 constexpr Duration kRoundOfLooks = 750ms;  // at all devices, while no manager says where there is room
 constexpr int kTripsAPause = 4;            // so a slow device gets fewer requests, not more
+// A request that took longer has met an outage, which says nothing of the next.
+constexpr Duration kSlowestTrip = 250ms;
+constexpr Duration kSlowestOrder = 4 * kSlowestTrip;
 
 }  // namespace
 
@@ -97,7 +100,7 @@ void Growth::count(BlockCount blocks, BlockCount largest) {
   const Duration needed = aim_ > 0 ? std::clamp(2 * ahead(), kCeilingLasts, kSpareLasts) : kCeilingLasts;
   keeps_until_ = runtime_.now() + (room_.share().is_managed() ? needed : kSpareLasts);
   const size_t most_orders = room_.share().is_owed_much() ? kMostOrders : 1;
-  if (allowed > 0 && !pause_ && ordered_on_.count() < most_orders)
+  if (allowed > 0 && !pause_ && (ordered_on_.none() || awaited().count() < most_orders))
     pause_ = runtime_.at(Runtime::kBeforeWaiting, [this] { step(); });
 }
 
@@ -150,7 +153,8 @@ void Growth::step() {
     return ceiling_.reset();
   const bool managed = room_.share().is_managed();
   if (!managed && calm) look_around();
-  BlockCount spare = ordered_;
+  BlockCount spare = 0;
+  for (const size_t device : members(awaited())) spare += ordered_[device];
   for (const size_t device : members(router_.usable())) {
     const BlockCount there = claimer_.renewable(device, kMaxPoolBlocks);
     spare += there >= largest_ ? there : 0;  // a claim lies on one device
@@ -166,7 +170,7 @@ void Growth::step() {
 }
 
 void Growth::pause(Duration least, Duration took) {
-  pause_ = runtime_.after(std::max(least, kTripsAPause * took), [this] {
+  pause_ = runtime_.after(std::max(least, kTripsAPause * std::min(took, kSlowestTrip)), [this] {
     pause_.reset();
     if (!room_.share().is_managed()) step();  // or it would hear of room only as often as it inserts
   });
@@ -204,11 +208,10 @@ void Growth::order(size_t device, BlockCount blocks) {
                     .customer = Customer::kStock,
                     .grows_on = device};
   ordered_on_.set(device);
-  ordered_ += order.blocks;
+  ordered_[device] = order.blocks;
   claimer_.order(order, [this, order, device](Result<Handle> batch) {
     ordered_on_.reset(device);
-    ordered_ -= order.blocks;
-    order_took_ = runtime_.now() - order.began;
+    order_took_ = std::min(runtime_.now() - order.began, kSlowestOrder);
     BlockCount gained = 0;
     const bool owed = room_.share().is_owed_much();
     if (batch.ok()) {

@@ -49,6 +49,8 @@ class Growth {
 
  private:
   Duration ahead() const;
+  // An order on a late device holds up no other.
+  DeviceSet awaited() const { return ordered_on_ & router_.usable(); }
   void step();
   void pause(Duration least, Duration took);
   std::optional<size_t> choose(BlockCount blocks) const;
@@ -84,8 +86,8 @@ class Growth {
   BlockCount aim_ = 0;      // of spare blocks, while it may grow
   BlockCount lump_ = 0;     // that last came, by an order or from an insert's victims
   BlockCount largest_ = 0;  // of the latest
-  BlockCount ordered_ = 0;
   DeviceSet ordered_on_;
+  std::array<BlockCount, kMaxDevices> ordered_{};
   DeviceSet failed_;  // since it last found no device to try
   std::optional<Runtime::Timer> pause_;
 };

@@ -170,6 +170,51 @@ TEST_F(GrowingCache, ThatIsFarBelowItsShareSoonUsesRoomThatIsMadeForIt) {
   EXPECT_EQ(victims, 0);
 }
 
+TEST_F(GrowingCache, GrowsOntoADeviceAgainOnceItsDrainHasEnded) {
+  add_devices(2);
+  const device::Rig& rig = pool.rigs[1];
+  const Address admitting = rig.layout.header.start + offsetof(ControlHeader, admitting);
+  ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kServing, ControlHeader::kDraining), Status::kOk);
+  share = 2 * kBlocks;
+  const Task<> managing = manage();
+  core.room().survey().refresh(0b10, pool.now());
+  fill();
+  ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kDraining, ControlHeader::kServing), Status::kOk);
+  insert_for(3s);
+  EXPECT_GT(blocks_held, 0.9 * share);
+}
+
+// The worker lies on device 0, and an order for the last blocks of device 1 meets a stall there.
+class StalledOrder : public GrowingCache {
+ protected:
+  StalledOrder() {
+    add_devices(3);
+    rival_holds(1, kBlocks);
+    rival_holds(2, kBlocks);
+    share = kBlocks + kBlocks / 32;
+    managing = manage();
+    fill();
+    insert_for(3s);
+    rival_holds(1, 2, false);
+    pool.paused_until[1] = pool.now() + 9s;
+    insert_for(1s, 10ms);
+  }
+  bool grows_within(Duration time) {
+    rival_holds(2, 100, false);
+    insert_for(time, 10ms);
+    return core.router().held(2) > 50;
+  }
+
+  Task<> managing;
+};
+
+TEST_F(StalledOrder, HoldsUpNoGrowthElsewhere) { EXPECT_TRUE(grows_within(2s)); }
+
+TEST_F(StalledOrder, NorAfterTheStall) {
+  insert_for(8500ms, 10ms);
+  EXPECT_TRUE(grows_within(3s));
+}
+
 // A rival takes the blocks that the worker has found, before its CAS arrives.
 TEST(LostRace, EndsAWorkersSearchesOnlyIfItsDeviceIsNearlyFullAndOnlyForAWhile) {
   for (const BlockCount free : {100, 2000}) {
