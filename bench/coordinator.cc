@@ -112,6 +112,7 @@ void Coordinator::start_workers() {
                 .encrypt = options_.encrypt,
                 .stripes = options_.stripes,
                 .contents = contents_.path()};
+  job.deployed = part_.has_value();
   part_ ? describe_cluster(cluster::load_config(part_->dir), job) : testbed_->describe(job);
   if (job.target != Target::kTenure) job.device_blocks = {workload_.blocks};
   device_blocks_ = job.device_blocks;

@@ -79,6 +79,7 @@ class FakeClient : public TargetClient {
   }
   void poll(Instant /*until*/) override {}
   void list_blocks(ClaimId id, std::vector<PoolBlock>& blocks) const override { blocks = claims_.at(id); }
+  bool is_lost(ClaimId id) const override { return pool_.table[claims_.at(id)[0]].head() != head_; }
   bool keeps_data() const override { return true; }
   bool clears_new_claims() const override { return true; }
   std::vector<uint64_t> incarnations() const override { return {raw(incarnation), raw(incarnation)}; }
@@ -297,6 +298,18 @@ TEST_F(Bench, AClaimUnderWayAcrossAFenceIsNotKept) {
   EXPECT_EQ(a.holdings.holding(0), 0);
   a.claim(1);
   EXPECT_EQ(first_life().name.incarnation, Incarnation{2});
+}
+
+TEST_F(Bench, AWipeThatNobodyTellsOfEndsALifeThoughTheIncarnationRecurs) {
+  a.job.deployed = true;
+  a.claim(3);
+  free_all();
+  b.claim(3);
+  a.claim(1);
+  a.claim(2);
+  EXPECT_TRUE(first_life().given_up);
+  EXPECT_EQ(ledger.lives().size(), 3);
+  EXPECT_EQ(a.holdings.holding(0), 2);
 }
 
 TEST_F(Bench, ATakeIsNotKeptWithinASecondOfItsDevicesLastAnswerBeforeAWipe) {

@@ -21,7 +21,8 @@ struct WorkerJob {
   BlockCount reserve = 0;  // from RunOptions, as are the next two
   bool encrypt = false;
   unsigned stripes = 1;
-  std::string contents;  // Contents::path()
+  std::string contents;   // Contents::path()
+  bool deployed = false;  // no coordinator tells of the devices' faults
 
   // Its target grants every claim, and keeps no table.
   bool pretends() const { return target == Target::kEcho || target == Target::kNoop; }

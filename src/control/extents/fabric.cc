@@ -82,7 +82,7 @@ uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
     const HeadRecord record = device.heads.of(head);
-    held += record.owned + record.offered;
+    held += record.charged();
   }
   return held;
 }

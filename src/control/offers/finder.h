@@ -87,15 +87,6 @@ class Marks {
   std::vector<Cas> cases_;
 };
 
-// As it is stored in ControlHeader::wanted.
-struct RunWish {
-  auto operator<=>(const RunWish&) const = default;
-
-  uint32_t blocks = 0;
-  Head head{};
-  uint16_t is_named = 0;  // a worker of 0.5.1 names no head, so its wish cannot be judged
-};
-
 // If the session's host could have such a run, a manager then asks holders to make room for it.
 void wish_for_run(TableSession& session, BlockCount blocks);
 

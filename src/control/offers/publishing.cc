@@ -78,6 +78,11 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
     const auto is_replaced = [&old = proposal.replaces](const Offer& each) {
       return old && each.index == old->index && each.state == old->state;
     };
+    const bool is_own = session.identity().role == Role::kWorker && session.identity().head == proposal.to;
+    if (!is_own || proposal.deadline) {  // one that has been on offer before is no keeper's
+      std::erase_if(inbox->unused,
+                    [](const Offer& each) { return each.index % kOffersPerHead >= kOffersOfOthers; });
+    }
     if (inbox->unused.empty())
       std::ranges::copy_if(inbox->offers, std::back_inserter(inbox->unused), is_replaced);
     if (inbox->unused.empty()) {
@@ -221,8 +226,8 @@ std::string_view explain(Published outcome) {
     case Published::kNoReceiver:
       return "the receiving host is not attached";
     case Published::kInboxFull:
-      static_assert(kOffersPerHead == 256);
-      return "the receiving host has 256 offers and extents on that device already";
+      static_assert(kOffersOfOthers == 248);
+      return "the receiving host has 248 offers and extents on that device already";
     case Published::kQuota:
       return "the receiving host is at its quota";
     case Published::kNoMemory:

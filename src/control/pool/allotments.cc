@@ -132,7 +132,7 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
     const Heads& heads = copies[device].heads;
     const HeadRecord record = heads.of(head);
     const BlockCount free = record.tenancy.is_live() ? heads.room() : 0;
-    stakes.push_back({parts[device], record.owned + record.offered, free, kept.empty() ? 0 : kept[device]});
+    stakes.push_back({parts[device], record.charged(), free, kept.empty() ? 0 : kept[device]});
     held += stakes.back().held;
   }
   if (held <= *quota) {

@@ -379,12 +379,12 @@ Task<bool> Operator::move_quota(Head head, DeviceIndex device, BlockCount blocks
   BlockCount held = 0;
   for (const Replica& copy : copies) {
     if (!copy.serves() && !copy.heads.is_removed()) co_return false;
-    held += copy.heads.of(head).owned + copy.heads.of(head).offered;
+    held += copy.heads.of(head).charged();
   }
   if (held + blocks > policy.limit(head).value_or(0)) co_return false;
   const Heads& there = copies[raw(device)].heads;
-  const AddWant want{there.now + AddWant::kLasts,
-                     static_cast<uint32_t>(there.of(head).owned + there.of(head).offered + blocks), head};
+  const AddWant want{there.now + AddWant::kLasts, static_cast<uint32_t>(there.of(head).charged() + blocks),
+                     head};
   std::ignore =
       port(device).reader.store(port(device).layout.header.start + AddWant::offset_of(head), bytes_of(want));
   QuotaWants wants;

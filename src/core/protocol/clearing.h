@@ -42,6 +42,15 @@ struct Clearing {
 
 static_assert(sizeof(Clearing) == sizeof(uint64_t) && kMaxPoolBlocks / Clearing::kGroup <= 1 << 21);
 
+// As it is stored in ControlHeader::wanted.
+struct RunWish {
+  auto operator<=>(const RunWish&) const = default;
+
+  uint32_t blocks = 0;
+  Head head{};            // the device puts its sender's here
+  uint16_t is_named = 0;  // a worker of 0.5.1 names no head, so its wish cannot be judged
+};
+
 inline constexpr size_t kClearings = 16;  // on each device
 using Clearings = std::array<Clearing, kClearings>;
 

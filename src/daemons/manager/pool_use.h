@@ -52,13 +52,14 @@ struct HostUse {
 
   Head head{};
   uint32_t weight = 1;
-  std::optional<BlockCount> quota;  // less what it holds on devices that are not counted
+  std::optional<BlockCount> quota;  // less what it has given, or holds on devices that are not counted
   BlockCount offered = 0;           // to it
   bool refused = false;             // within the last second
   std::vector<WorkerUse> workers;
   std::bitset<kMaxDevices> lacks;  // the devices to which it is not attached
   std::array<BlockCount, kMaxDevices> held_on{};
   std::bitset<kMaxDevices> drains{};  // the devices that its workers' `draining` is of
+  BlockCount given = 0;               // and not yet accepted
   BlockCount uncounted = 0;           // what it holds on devices that are not counted
 };
 

@@ -342,10 +342,10 @@ Task<> RunMaker::keep_up(size_t device, Place& place) {
 void RunMaker::hear_wish(size_t device, uint64_t word) {
   Task<>& taking = devices_[device].taking_wish;
   if (word != 0 && !taking.running())
-    taking = take_wish(device, std::bit_cast<offers::RunWish>(word)).in_background();
+    taking = take_wish(device, std::bit_cast<RunWish>(word)).in_background();
 }
 
-Task<> RunMaker::take_wish(size_t device, offers::RunWish wish) {
+Task<> RunMaker::take_wish(size_t device, RunWish wish) {
   control::ManagerPort& port = replicas_.ports()[device];
   const Address word = port.layout.header.start + offsetof(ControlHeader, wanted);
   const Reply taken = co_await port.reader.cas(word, std::bit_cast<uint64_t>(wish), 0);

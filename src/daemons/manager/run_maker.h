@@ -7,9 +7,10 @@
 // not wait leaves a *wish* on the device. Its place is asked for once, and is not kept.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 
-#include "control/offers/finder.h"
 #include "daemons/manager/vacating.h"
 #include "daemons/manager/water_level.h"
 
@@ -84,7 +85,7 @@ class RunMaker {
   Task<bool> swap(Spot spot, Clearing expected, Clearing next);
   bool goes_on(size_t device, Place& place, std::span<const Word> words);
   Task<> keep_up(size_t device, Place& place);
-  Task<> take_wish(size_t device, offers::RunWish wish);
+  Task<> take_wish(size_t device, RunWish wish);
 
   Runtime& runtime_;
   control::Replicas& replicas_;

@@ -1,5 +1,6 @@
 #include "device/memory/control_area.h"
 
+#include "core/protocol/clearing.h"
 #include "core/protocol/grace.h"
 #include "device/memory/members.h"
 
@@ -48,12 +49,47 @@ DeviceTime grace_given(const Call& call, DeviceTime standing, DeviceTime asked) 
 
 }  // namespace
 
+// The record around that address, if parties store several of its words at once, and others load them. With
+// no length, its address is that of the next such record.
+Range ControlArea::unit_at(Address address) const {
+  const Layout& layout = memory_.layout();
+  Range found{Address{UINT64_MAX}, 0};
+  const auto look_at = [&]<typename Record>(const Region<Record>& region, uint64_t records = 1) {
+    if (region.contains(address))
+      found = {region.at(region.index_of(address) / records * records), records * sizeof(Record)};
+    if (address < region.start && found.length == 0) found.address = std::min(found.address, region.start);
+  };
+  look_at(layout.labels, kMaxSlots);
+  look_at(layout.requests);
+  look_at(layout.records, kMaxSlots);
+  look_at(layout.figures);
+  look_at(layout.wide_figures);
+  look_at(layout.drain_reports);
+  look_at(layout.ages);
+  look_at(layout.stakes);
+  return found;
+}
+
+void ControlArea::load_whole_units(Address address, std::span<std::byte> out) const {
+  if (out.size() <= kWordBytes) return copy_out(address, out);
+  while (!out.empty()) {
+    const Range unit = unit_at(address);
+    const size_t length = std::min(out.size(), raw(unit.address) + unit.length - raw(address));
+    std::unique_lock lock(lock_of(address), std::defer_lock);
+    if (unit.length > 0) lock.lock();
+    copy_out(address, out.first(length));
+    address = address + length;
+    out = out.subspan(length);
+  }
+}
+
 SpinLock& ControlArea::lock_of(Address address) const {
   const Region<OfferState>& offers = memory_.layout().offers;
   if (offers.contains(address)) return offer_locks_[offers.index_of(address)];
   // One lock covers a head's whole policy, which may lie across two lines.
   const Region<PolicyRecord>& policy = memory_.layout().policy;
   if (policy.contains(address)) address = policy.at(policy.index_of(address));
+  if (const Range unit = unit_at(address); unit.length > 0) address = unit.address;
   return line_locks_[raw(address) / kLineBytes % kLineLocks];
 }
 
@@ -73,7 +109,7 @@ Status ControlArea::load(const Call& call, const Range& range, std::span<std::by
   if (memory_.layout().offer_bodies.contains(range.address)) {
     load_bodies(range.address, out);
   } else {
-    copy_out(range.address, out);
+    load_whole_units(range.address, out);
   }
   return Status::kOk;
 }
@@ -129,7 +165,6 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   if (memory_.layout().records.contains(range.address)) {
     const Address record =
         memory_.layout().records.at(Layout::slot_index(call.caller.head, call.caller.slot));
-    put(memory_.at<WorkerRecord>(record).stored, call.now);
     WorkerRecord told;
     copy_out(record, room_of(told));
     if (told.has(WorkerRecord::kDenied)) put(memory_.head(call.caller.head).wanted_at, call.now);
@@ -152,25 +187,43 @@ void ControlArea::note_beat(const Call& call) {
   put(record.heard_at, call.now);
 }
 
+// The first word of a record, which as a rule is its date, comes last. So neither a kill nor a load of the
+// header finds a fresh date on old contents.
 bool ControlArea::copy_in(const Call& call, Address address, ByteView bytes) {
-  const Address grace = memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, grace_until);
-  const Address end = address + bytes.size();
   bool changes = false;
-  for (Address at = word_below(address); at < end; at = at + kWordBytes) {
-    const uint64_t start = raw(std::max(at, address));
-    const std::lock_guard lock(lock_of(at));
-    uint64_t word = get(memory_.at<uint64_t>(at));
-    std::memcpy(reinterpret_cast<std::byte*>(&word) + (start - raw(at)), &bytes[start - raw(address)],
-                raw(std::min(end, at + kWordBytes)) - start);
-    changes |= word != get(memory_.at<uint64_t>(at));
-    if (at == grace) {
-      DeviceTime& until = memory_.at<DeviceTime>(at);
-      put(until, grace_given(call, get(until), std::bit_cast<DeviceTime>(word)));
-    } else {
-      put(memory_.at<uint64_t>(at), word);
+  for (Address end = word_below(address + (bytes.size() + kWordBytes - 1)); end > address;) {
+    const Address last = word_below(Address{raw(end) - 1});
+    const Range unit = unit_at(last);
+    const Address first = unit.length > 0 ? std::max(unit.address, word_below(address)) : last;
+    const std::lock_guard lock(lock_of(last));
+    while (end > first) {
+      end = Address{raw(end) - kWordBytes};
+      changes |= put_word(call, end, address, bytes);
     }
+    if (const Region<WorkerRecord>& records = memory_.layout().records; records.contains(first))
+      put(memory_.at(records, records.index_of(first)).stored, call.now);
   }
   return changes;
+}
+
+// The part of a store that falls in the word `at`. REQUIRES: that word's lock.
+bool ControlArea::put_word(const Call& call, Address at, Address address, ByteView bytes) {
+  const Layout& layout = memory_.layout();
+  const uint64_t start = raw(std::max(at, address));
+  const uint64_t before = get(memory_.at<uint64_t>(at));
+  uint64_t word = before;
+  std::memcpy(reinterpret_cast<std::byte*>(&word) + (start - raw(at)), &bytes[start - raw(address)],
+              raw(std::min(address + bytes.size(), at + kWordBytes)) - start);
+  if (at == layout.heads.at(raw(call.caller.head)) + offsetof(HeadRecord, grace_until)) {
+    word = std::bit_cast<uint64_t>(
+        grace_given(call, std::bit_cast<DeviceTime>(before), std::bit_cast<DeviceTime>(word)));
+  } else if (at == layout.header.start + offsetof(ControlHeader, wanted) && !call.caller.is_manager()) {
+    auto wish = std::bit_cast<RunWish>(word);
+    wish.head = call.caller.head;
+    word = std::bit_cast<uint64_t>(wish);
+  }
+  put(memory_.at<uint64_t>(at), word);
+  return word != before;
 }
 
 // Each body is read under its offer's lock, since clearing the offer gives its memory to another.

@@ -33,9 +33,12 @@ class ControlArea {
   struct alignas(kLineBytes) LineLock : SpinLock {};
   static constexpr size_t kLineLocks = 1021;  // a prime, so that no array's stride maps to a few of them
 
+  Range unit_at(Address address) const;
+  void load_whole_units(Address address, std::span<std::byte> out) const;
   void copy_backed(Address address, std::span<std::byte> out) const;
   void note_beat(const Call& call);
   bool copy_in(const Call& call, Address address, ByteView bytes);  // whether that changed anything
+  bool put_word(const Call& call, Address at, Address address, ByteView bytes);
   Status store_body(const Call& call, const Range& range, ByteView bytes);
   Status judge(const Call& call, const Cas& cas, uint64_t seen);
   uint64_t word_at(Address address) const;

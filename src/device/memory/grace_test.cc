@@ -162,6 +162,14 @@ TEST_F(StoppedAgent, MayFenceThatWorkerIfItComesBackWithAnOlderRunFolder) {
             Status::kOk);
 }
 
+TEST_F(StoppedAgent, MayDoSoThoughItHadAskedForItsWholeGrace) {
+  set_grace(kStart + kGrace);
+  Client successor = rig.newcomer(0);
+  successor.now = kStart + kGraceStep;
+  EXPECT_EQ(successor.command(Op::kFence, Fence{Incarnation{1}, 0, Head{0}, FenceCause::kSilence}),
+            Status::kOk);
+}
+
 TEST_F(StoppedAgent, HasNoMoreThanItAskedForIfItsWorkersHaveHungUp) {
   is_connected = false;
   EXPECT_TRUE(is_fenced_after(kGraceStep));

@@ -173,8 +173,9 @@ bool Mailbox::is_silent(const Call& call, const Fence& command) {
   const HeadRecord& record = memory_.head(command.head);
   if (get(record.beat) != command.beat || gate_.may_have_shut_out(call.now)) return false;
   const DeviceTime grace = get(record.grace_until);
-  // Workers stop beating for an agent that has come back and cannot resume, so that it can fence them.
-  if (!call.caller.is_manager()) return grace <= call.now || grace == spared_until_[raw(command.head)];
+  // Workers stop beating for an agent that has come back and cannot resume, so that it can fence them. The
+  // grace that it asked for as it stopped was only to wait for it.
+  if (!call.caller.is_manager()) return grace <= call.now || !is_excuse(grace);
   return grace <= call.now && !spares_paused_workers(command.head, call.now);
 }
 
@@ -204,7 +205,7 @@ bool Mailbox::spares_paused_workers(Head head, DeviceTime now) {
   const std::lock_guard lock(control_.lock_of(address + offsetof(HeadRecord, grace_until)));
   DeviceTime& until = memory_.head(head).grace_until;
   if (may_live && get(until) == seen.grace_until)
-    put(until, spared_until_[raw(head)] = std::min(now + kGraceStep, seen.heard_at + kGrace));
+    put(until, std::min(now + kGraceStep, seen.heard_at + kGrace));
   return may_live;
 }
 

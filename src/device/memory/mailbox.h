@@ -63,7 +63,6 @@ class Mailbox {
   Clock clock_;
   HasWorker has_worker_;
   const DeviceTime started_;
-  SparseArray<DeviceTime> spared_until_{kMaxHeads};  // the last grace that it gave paused workers
   SparseArray<SpinLock> heads_{kMaxHeads};
 };
 

@@ -61,7 +61,9 @@ void Pledges::recover() {
     const Inbox inbox = inbox_of(head);
     for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) {
       const Owner party = Owner::from_bits(inbox[entry].party());
-      if (inbox[entry].stage() != OfferStage::kWriting || party.names(head, receiver.tenancy.number()))
+      const OfferStage stage = inbox[entry].stage();
+      if ((stage != OfferStage::kWriting && stage != OfferStage::kReady) ||
+          party.names(head, receiver.tenancy.number()))
         continue;
       const uint64_t record = Layout::offer_index(head, entry);
       const uint32_t count = count_items(record, inbox[entry], to);
@@ -69,6 +71,11 @@ void Pledges::recover() {
         return raw(item.block) < memory_.layout().blocks &&
                memory_.word(item.block) == Word(to, item.generation);
       };
+      for (uint32_t place = 0; place < count && party.state() == BlockState::kOwned; ++place) {
+        if (const offers::Item item = item_at(record, place); has_passed(item))
+          census_.charge_giver(item.block, party, to);
+      }
+      if (stage != OfferStage::kWriting) continue;
       uint32_t passed = 0;
       while (passed < count && has_passed(item_at(record, passed))) ++passed;
       if (passed == 0) continue;

@@ -21,7 +21,8 @@ class Pledges {
   uint32_t reserve(const Caller& caller, const OwnerChange& transfer, const Cas& first, uint32_t words,
                    bool may_go_on);
 
-  // Pledges the rest of each offer that had begun. REQUIRES: the census is counted, and nothing else runs.
+  // Pledges the rest of each offer that had begun, and charges the givers of those that are open.
+  // REQUIRES: the census is counted, and nothing else runs.
   void recover();
 
  private:
