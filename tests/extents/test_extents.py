@@ -499,13 +499,13 @@ def test_an_extent_that_is_put_back_is_blank_whatever_its_worker_stored_meanwhil
 
 def test_an_offer_is_put_back_into_an_inbox_that_is_full(cluster):
     giver, receiver = cluster.connect(0), cluster.connect(1)
-    for _ in range(255):
+    for _ in range(247):
         giver.claim().give(1, "other", lifetime=600)
     dice = random.Random(1)
     for _ in range(50):
-        wait_until(lambda: len(listed(cluster)["extents"]) == 255)
+        wait_until(lambda: len(listed(cluster)["extents"]) == 247)
         giver.claim().give(1, "kv")
-        with pytest.raises(tenure.Refused, match="has 256 offers"):
+        with pytest.raises(tenure.Refused, match="has 248 offers"):
             giver.claim().give(1, "kv")
         assert poll_for(receiver, "kv", dice).release()
 

@@ -27,7 +27,7 @@ def is_stamped(claim):
 
 
 def fill_inbox(giver, head, leave=0):
-    for _ in range(256 - leave):
+    for _ in range(248 - leave):
         giver.claim().give(head, "other", lifetime=600)
 
 
@@ -37,7 +37,7 @@ def fill_inbox(giver, head, leave=0):
         (lambda cluster: cluster.tenure("ban", 1), tenure.Unavailable, "not attached"),
         (lambda cluster: cluster.tenure("host", "drain", 1), tenure.Refused, "quota"),
         (lambda cluster: cluster.tenure("quota", 1, "1000MiB"), tenure.Refused, "quota"),
-        (lambda cluster: fill_inbox(cluster.connect(0), 1), tenure.Refused, "256 offers"),
+        (lambda cluster: fill_inbox(cluster.connect(0), 1), tenure.Refused, "248 offers"),
     ],
     ids=["absent", "drained", "room-for-part", "inbox-full"],
 )

@@ -58,7 +58,7 @@ def test_a_cancelled_accept_has_room_to_put_back_however_the_inbox_has_filled(cl
     async def run():
         async with await tenure.aio.connect(cluster.dir, 1) as worker:
             task = await won_but_not_delivered(cluster, worker)
-            with pytest.raises(tenure.Refused, match="256 offers"):
+            with pytest.raises(tenure.Refused, match="248 offers"):
                 fill_inbox()
             task.cancel()
             await asyncio.wait([task])
@@ -112,7 +112,7 @@ def test_an_id_adds_no_second_extent_while_the_first_is_put_back_in_a_full_inbox
     fabric = tenure.Fabric(cluster.dir)
     first = fabric.add(1, "kv", 4, id="job", lifetime=600)
     claim = worker.accept("kv")
-    for other in giver.claim_many([1] * 255):
+    for other in giver.claim_many([1] * 247):
         other.give(1, "other", lifetime=600)
     terms = tap.trap("worker", "store", head=1, least=216)
     claim._put_back()
@@ -176,7 +176,7 @@ def test_a_release_by_tag_counts_a_hand_over_that_a_full_inbox_has_no_record_for
     giver, holder = cluster.connect(0), cluster.connect(1)
     given(giver)
     claim = holder.accept("kv")
-    for other in giver.claim_many([1] * 256):
+    for other in giver.claim_many([1] * 248):
         other.give(1, "other")
     assert tenure.Fabric(cluster.dir).release(1, tag="kv") == len(claim.blocks)
 

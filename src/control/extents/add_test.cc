@@ -67,7 +67,7 @@ class RepeatedAdd : public UnansweredAdd {};
 TEST_P(RepeatedAdd, FindsAnExtentThatIsBeingPutBackInAFullInbox) {
   outcome();
   accept();
-  for (uint32_t count = 1; count < kOffersPerHead; ++count)
+  for (uint32_t count = 1; count < kOffersOfOthers; ++count)
     pool.run(extents.add(Head{0}, {.tag = "other", .blocks = 1}));
   offers::Entries entries{{block, rig.word(raw(block))}};
   const auto stall = [this]() -> Task<bool> {
