@@ -77,6 +77,16 @@ def test_empty_values_outlast_a_restart_of_the_keeper(one_cluster, open_cache):
     assert cache.get("key") == b""
 
 
+def test_other_hosts_offers_leave_room_for_a_keepers_restart(one_cluster, open_cache):
+    cache, giver = open_cache(one_cluster), one_cluster.connect(1)
+    assert cache.set("key", b"value")
+    with pytest.raises(tenure.Refused, match="248 offers"):
+        while True:
+            giver.claim(1).give(0, "backlog", lifetime=600)
+    restart_keeper(one_cluster, cache)
+    assert cache.get("key") == b"value"
+
+
 def test_a_stopping_keeper_waits_for_room_in_its_hosts_inbox(one_cluster, open_cache):
     cache, giver = open_cache(one_cluster), one_cluster.connect(0)
     assert cache.set("key", b"value")
