@@ -41,7 +41,7 @@ class ControlAreaTest : public testing::Test, public Rig {
 };
 
 TEST_F(ControlAreaTest, HeaderFieldsHaveTheirOwnWriters) {
-  const std::vector<std::string> expected{"/", "/", "/", "/m", "mawo/mawo", "m/m"};
+  const std::vector<std::string> expected{"/", "/", "/", "/m", "mawo/m", "m/m"};
   for (size_t i = 0; i < expected.size(); ++i) {
     EXPECT_EQ(writers(layout.header.start + 8 * i), expected[i]) << i;
   }
