@@ -5,6 +5,7 @@
 #include <random>
 
 #include "control/pool/operator.h"
+#include "core/protocol/stored_figures.h"
 #include "daemons/manager/testing_hosts.h"
 
 namespace tenure::manager {
@@ -141,6 +142,29 @@ TEST(FairShares, AShortRunIsGrantedBeforeAllOfItsPlaceIsFree) {
   holder.is_in_use = [](PoolBlock block) { return block % 32 == 16; };
   holder.listen();
   EXPECT_TRUE(waiter.claim({.blocks = 2, .contiguous = true, .wait = true}, 3s));
+}
+
+TEST(AManagerThatMissesADevice, LeavesTheFiguresToOneThatDoesNot) {
+  ManagedPool pool(2, kBlocks);
+  TestHost host(pool, 0);
+  while (host.claim({8})) continue;
+  pool.down[1] = true;
+  pool.pass(2s);
+  const device::Rig& rig = pool.rigs[0];
+  const Range range = figures_range(rig.layout, Head{0}, 2);
+  const auto are_its_own = [&] {
+    return decode_figures(rig.manager.load(range.address, range.length).payload())
+        .has(Figures::kMissesADevice);
+  };
+  ASSERT_TRUE(are_its_own());
+  for (int round = 0; round < 10; ++round) {
+    const Figures others{.polled = device::kStart + pool.now().time_since_epoch(), .counted = 0b11};
+    rig.manager.send_store(range.address, encode_figures(others, 2));
+    pool.pass(kLookInterval);
+    EXPECT_FALSE(are_its_own()) << round;
+  }
+  pool.pass(kFiguresLast);
+  EXPECT_TRUE(are_its_own());
 }
 
 }  // namespace

@@ -229,7 +229,10 @@ void Growth::order(size_t device, BlockCount blocks) {
 
 // One device at a time, and only if the figures do not tell it, or would too late.
 void Growth::look_around() {
-  const DeviceSet devices = !room_.share().is_managed()    ? router_.prompt()
+  const Figures* figures = room_.share().figures();
+  const bool is_told =
+      figures != nullptr && (!figures->has(Figures::kMissesADevice) || router_.prompt() != router_.serving());
+  const DeviceSet devices = !is_told                       ? router_.prompt()
                             : room_.share().is_owed_much() ? router_.prompt() & room_.own()
                                                            : DeviceSet();
   if (std::exchange(failed_, {}).any() && !room_.share().is_owed_much()) return pause(kLongPause, 0s);
@@ -238,8 +241,7 @@ void Growth::look_around() {
   const size_t oldest =
       std::ranges::min(members(devices), {}, [&](size_t device) { return search(device).looked_at(); });
   room_.survey().refresh(DeviceSet().set(oldest), runtime_.now());
-  pause(room_.share().is_managed() ? kShortPause
-                                   : std::min(kLongPause, kRoundOfLooks / static_cast<int>(devices.count())),
+  pause(is_told ? kShortPause : std::min(kLongPause, kRoundOfLooks / static_cast<int>(devices.count())),
         search(oldest).look_took().value_or(0s));
 }
 

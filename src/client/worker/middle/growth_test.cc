@@ -34,6 +34,10 @@ class GrowingCache : public testing::Test {
                       .counted = (uint64_t{1} << pool.rigs.size()) - 1};
       figures.shares[0] = share;
       for (size_t device = 0; const device::Rig& rig : pool.rigs) figures.free[device++] = rig.header().free;
+      if (missed) {
+        figures.free[*missed] = 0;
+        figures.flags = Figures::kMissesADevice;
+      }
       const device::Rig& home = pool.rigs[0];
       home.manager.send_store(home.layout.figures.at(0), encode_figures(figures, pool.rigs.size()));
     }
@@ -58,6 +62,7 @@ class GrowingCache : public testing::Test {
   std::mt19937 dice{1};         // NOLINT(cert-msc32-c,cert-msc51-cpp)
   BlockCount least_blocks = 1;  // of an insert
   uint32_t share = Figures::kNoShare;
+  std::optional<size_t> missed;  // by the manager
   std::deque<Handle> held;
   BlockCount blocks_held = 0;
   unsigned victims = 0;
@@ -180,6 +185,18 @@ TEST_F(GrowingCache, GrowsOntoADeviceAgainOnceItsDrainHasEnded) {
   core.room().survey().refresh(0b10, pool.now());
   fill();
   ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kDraining, ControlHeader::kServing), Status::kOk);
+  insert_for(3s);
+  EXPECT_GT(blocks_held, 0.9 * share);
+}
+
+TEST_F(GrowingCache, GrowsOntoADeviceThatOnlyTheManagersCannotReach) {
+  add_devices(2);
+  rival_holds(1, kBlocks);
+  share = 2 * kBlocks;
+  const Task<> managing = manage();
+  fill();
+  missed = 1;
+  rival_holds(1, kBlocks, false);
   insert_for(3s);
   EXPECT_GT(blocks_held, 0.9 * share);
 }
