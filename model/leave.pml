@@ -3,6 +3,7 @@
  * There are three hosts, of which two may leave and be powered off, and one block with one shared value.
  * The block's gap holds private bytes, and a private store to it may yet land. A pause is any process not being scheduled.
  * It is assumed that a delete's asks arrive while a giver lingers, which the deleter checks by its clock.
+ * A giver that is between two keepers with no block left is off the roll, and has only the list. That is as if it were fenced.
  * deletes.pml has the rolls, and offers.pml the give and the accept.
  * What must hold:
  *   1. Once the delete has said True or False, no host has the value, then or later.
