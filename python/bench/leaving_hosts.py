@@ -4,6 +4,7 @@ storm: a full pool serves prompts at random hosts. Some hosts leave together, lo
        Prints how many of the pages in use stay usable, counting only a prompt's leading run, and the hit rate
        beside that of a run in which nobody leaves.
 time:  how long one host takes to leave, by the number and size of its values.
+far:   how long some hosts with many small values take to leave together, across a round trip, beside gets.
 """
 
 import argparse
@@ -36,11 +37,12 @@ def leave(folder: str, way: str, head: int) -> dict[str, int]:
 
 
 @contextlib.contextmanager
-def members(hosts: int, devices: int, size: int) -> Iterator[tuple[str, list[Cache]]]:
+def members(hosts: int, devices: int, size: int, round_trip_ms: float = 0) -> Iterator[tuple[str, list[Cache]]]:
     shape = [f"--hosts={hosts}", f"--devices={devices}", f"--size={size}", "--transport=tcp"]
-    with cluster_of(*shape, "--share-cache") as folder, contextlib.ExitStack() as stack:
+    timeout = 10 if round_trip_ms else 1
+    with cluster_of(*shape, "--share-cache", round_trip_ms=round_trip_ms) as folder, contextlib.ExitStack() as stack:
         command(folder, "silence", "--suspend", "1h")  # so many hosts crowd one machine
-        yield folder, [stack.enter_context(Cache(folder, head, shared=True)) for head in range(hosts)]
+        yield folder, [stack.enter_context(Cache(folder, head, shared=True, timeout=timeout)) for head in range(hosts)]
 
 
 class Load:
@@ -134,9 +136,36 @@ def time_one(options: argparse.Namespace, count: int, size: int) -> None:
         row(f"{count:,}", f"{size:,}", f"{took:.2f} s")
 
 
+def far(options: argparse.Namespace) -> None:
+    going, count, value = options.going, options.values, os.urandom(options.value_bytes)
+    each_has = count * len(value) // MIB + 8
+    size = 4 * options.hosts * each_has * MIB
+    with members(options.hosts, options.devices, size, options.round_trip_ms) as (folder, caches):
+
+        def fill(head: int) -> None:
+            for first in range(0, count, 10_000):
+                keys = range(first, min(first + 10_000, count))
+                assert all(caches[head].set_many((f"{head}-{key}", value) for key in keys))
+
+        for head in range(going, options.hosts) if options.quotas else []:
+            assert all(caches[head].set(f"old-{head}-{key}", bytes(2 * MIB)) for key in range(each_has // 2))
+            command(folder, "quota", head, each_has // 2 * 2 * MIB)
+        with ThreadPoolExecutor(going) as pool:
+            [*pool.map(fill, range(going))]
+            time.sleep(3)
+            began, asked, hit = time.monotonic(), 0, 0
+            leaving = [pool.submit(leave, folder, options.way, head) for head in range(going)]
+            while not all(each.done() for each in leaving):
+                keys = [f"{random.randrange(going)}-{random.randrange(count)}" for _ in range(16)]
+                asked, hit = asked + len(keys), hit + caches[-1].get_many(keys).count(value)
+        passed = sum(each.result()["passed_on"] for each in leaving)
+        row("Hosts that leave", "Values", "Took", "Passed on", "Gets meanwhile", "Missed")
+        row(going, going * count, f"{time.monotonic() - began:.1f} s", passed, asked, asked - hit)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["storm", "time"])
+    parser.add_argument("what", choices=["storm", "time", "far"])
     parser.add_argument("--way", choices=["leave", "drain"], default="leave")
     parser.add_argument("--devices", type=int, default=2)
     parser.add_argument("--hosts", type=int, default=64)
@@ -148,8 +177,13 @@ def main() -> None:
     )
     parser.add_argument("--seconds", type=float, default=5, help="for which the hosts are away")
     parser.add_argument("--quotas", action="store_true", help="each host may hold only its even share")
+    parser.add_argument("--round-trip-ms", type=float, default=10, help="this and the next two are for `far`")
+    parser.add_argument("--values", type=int, default=130_000, help="of each host that leaves")
+    parser.add_argument("--value-bytes", type=int, default=64)
     options = parser.parse_args()
-    if options.what == "storm":
+    if options.what == "far":
+        far(options)
+    elif options.what == "storm":
         row("Hosts that leave", "Took", "Dropped", "Usable before", "After", "At the end", "Hits", "Requests")
         for going in (0, options.going):
             storm(options, going)
