@@ -37,12 +37,20 @@ def leave(folder: str, way: str, head: int) -> dict[str, int]:
 
 
 @contextlib.contextmanager
-def members(hosts: int, devices: int, size: int, round_trip_ms: float = 0) -> Iterator[tuple[str, list[Cache]]]:
+def members(
+    hosts: int, devices: int, size: int, round_trip_ms: float = 0
+) -> Iterator[tuple[str, list[Cache]]]:
     shape = [f"--hosts={hosts}", f"--devices={devices}", f"--size={size}", "--transport=tcp"]
     timeout = 10 if round_trip_ms else 1
-    with cluster_of(*shape, "--share-cache", round_trip_ms=round_trip_ms) as folder, contextlib.ExitStack() as stack:
+    with (
+        cluster_of(*shape, "--share-cache", round_trip_ms=round_trip_ms) as folder,
+        contextlib.ExitStack() as stack,
+    ):
         command(folder, "silence", "--suspend", "1h")  # so many hosts crowd one machine
-        yield folder, [stack.enter_context(Cache(folder, head, shared=True, timeout=timeout)) for head in range(hosts)]
+        yield (
+            folder,
+            [stack.enter_context(Cache(folder, head, shared=True, timeout=timeout)) for head in range(hosts)],
+        )
 
 
 class Load:

@@ -472,6 +472,24 @@ def test_a_private_store_that_is_late_does_not_reach_the_heir(tapped, member):
     writer.resume()
 
 
+def test_spoiled_blocks_are_passed_on_in_an_era_that_is_newer_than_their_keeper(tapped, member):
+    """They go to their own host first, whose keeper has only accepted in the eras of its start."""
+    cluster, tap = tapped
+    leaver, heir = member(cluster, 0), member(cluster, 1)
+    fill(leaver, "earlier", 1)
+    restart_keeper(cluster, leaver)
+    cluster.tenure("fence", 0)
+    cluster.wait_attached()
+    wait_until(lambda: leaver.stats().values == 0 and leaver.set("later", b"value"))
+    values, writer = fill(leaver, "key", 2), spawn_user(cluster, timeout=600)
+    store = trap_frame(tap, "store", SECRET[:64])
+    writer.begin(f"result = cache.set('private', {SECRET!r})")
+    store.wait()
+    writer.kill()
+    assert leave(cluster, 0)["passed_on"] == 3 and not missing(heir, values)
+    store.let_go()
+
+
 def hold_after_the_give(cluster, tap, member):
     """Host 0's values are on offer to host 1, which has yet to get their list."""
     leaver, heir, other = (member(cluster, head) for head in range(3))

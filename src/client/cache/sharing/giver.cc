@@ -84,23 +84,26 @@ void Giver::doubt_deletes() {
   if (parts_.index.header().bequeaths.exchange(1) == 0) transit_file_.write({});
 }
 
-bool Giver::take_stock(Haste haste) {
+Giver::Premises Giver::premises(Haste haste) const {
   Standing standing = lender_.standing();
-  const Premises premises{std::move(standing.prompt), std::move(standing.refusing),
-                          parts_.index.header().inheritances, haste == Haste::kLastCall};
-  if (stock_ && premises == premises_) return false;
-  premises_ = premises;
+  return {std::move(standing.prompt), std::move(standing.refusing), parts_.index.header().inheritances,
+          haste == Haste::kLastCall};
+}
+
+bool Giver::take_stock(Haste haste) {
+  const Premises last = std::exchange(premises_, premises(haste));
+  if (stock_ && premises_ == last) return false;
   stock_is_old_ = stock_awaits_writers_ = false;
   std::vector<Stock::Way> ways(std::min(parts_.index.header().blocks_used, kMaxCacheBlocks));
   for (BlockId id{}; raw(id) < ways.size(); id = id + 1) {
     if (!parts_.store.is_held(id)) continue;
     const Era era = parts_.store.era_of(id);
-    if (!premises.prompt.contains(era)) {
-      ways[raw(id)].is_forsaken = premises.forsakes || std::ranges::count(premises.refusing, era) > 0;
+    if (!premises_.prompt.contains(era)) {
+      ways[raw(id)].is_forsaken = premises_.forsakes || std::ranges::count(premises_.refusing, era) > 0;
     } else if (parts_.store.has_writers(id)) {
       stock_awaits_writers_ = true;
     } else {
-      ways[raw(id)].device = uint64_t{1} << premises.prompt.at(era);
+      ways[raw(id)].device = uint64_t{1} << premises_.prompt.at(era);
     }
   }
   for (const Parcel& parcel : parcels_) {
@@ -135,11 +138,19 @@ Giver::Outlook Giver::give_more(Haste haste) {
   }
   bids_->set_hurry(haste != Haste::kNone);
   std::set<Head> engaged;
+  std::vector<const Bids::Choice*> copying;
   for (const Parcel& parcel : parcels_) {
-    if (parcel.rounds() > kRoundsOfAParcel) continue;
-    if (parcel.stage() == Stage::kProposed || parcel.is_of_copies() || parcel.choice().is_cut)
-      return Outlook::kOpen;
+    const bool is_late = parcel.rounds() > kRoundsOfAParcel;
+    if (is_late && !parcel.is_of_copies()) continue;
+    if ((parcel.stage() == Stage::kProposed && !is_late) || parcel.choice().is_cut) return Outlook::kOpen;
     engaged.insert(parcel.choice().heir);
+    if (parcel.is_of_copies()) copying.push_back(&parcel.choice());
+  }
+  if (!copying.empty()) {
+    const bool may_overlap = stock_ && copying.size() == engaged.size() && premises_ == premises(haste);
+    if (auto choice = may_overlap ? bids_->copy_beside(*stock_, copying) : std::nullopt)
+      send(std::move(*choice), haste);
+    return Outlook::kOpen;
   }
   const bool is_fresh = take_stock(haste);
   if (!stock_) return Outlook::kOpen;

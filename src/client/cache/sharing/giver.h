@@ -58,18 +58,6 @@ class Giver {
     Instant grew_at;
   };
 
-  void begin_round();
-  void restock_after(const Parcel& parcel);
-  void settle(const Parcel& parcel);
-  void count_displaced(Share& share, uint64_t count);
-  void check_share(Head heir, const Bid& bid, std::span<const HeirsEra> eras);
-  void doubt_deletes();
-  void resume_parcels();
-  bool is_fenced_in(Era era);
-  // True if it has begun a new one.
-  bool take_stock(Haste haste);
-  bool send(Bids::Choice choice, Haste haste);
-
   // What a Stock stands on.
   struct Premises {
     std::map<Era, size_t> prompt;
@@ -78,6 +66,19 @@ class Giver {
     bool forsakes = false;
     bool operator==(const Premises&) const = default;
   };
+
+  void begin_round();
+  void restock_after(const Parcel& parcel);
+  void settle(const Parcel& parcel);
+  void count_displaced(Share& share, uint64_t count);
+  void check_share(Head heir, const Bid& bid, std::span<const HeirsEra> eras);
+  void doubt_deletes();
+  void resume_parcels();
+  bool is_fenced_in(Era era);
+  Premises premises(Haste haste) const;
+  // True if it has begun a new one.
+  bool take_stock(Haste haste);
+  bool send(Bids::Choice choice, Haste haste);
 
   const LeftFile transit_file_;  // while it is there, the next keeper too doubts deletes for a while
   const LeftFile parcels_file_;

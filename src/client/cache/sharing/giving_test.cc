@@ -280,6 +280,24 @@ TEST(Giving, PassesOverAnHeirWhoseIndexIsFull) {
   EXPECT_EQ(leaver.choose(bids).value().heir, roomy);
 }
 
+TEST(Giving, HasHeirsCopyAtOnceOnlyIfTheirVictimsAreAboutAsOld) {
+  Leaver leaver;
+  leaver.fill(4, [] { return kBlockBytes; });
+  const Head second{2};
+  Bids bids(4, 1);
+  bids.begin_round({{{kHeir, {true, true}}, {second, {true, true}}}, true});
+  bids.note_bid(kHeir, {{.devices = 1, .idle = 60min}});
+  bids.note_bid(second, {{.devices = 1, .idle = 30min}});
+  Stock stock(*leaver.index, std::vector(4, Stock::Way{1}));
+  const Bids::Choice first = bids.choose(stock).value();
+  const std::array under_way{&first};
+  EXPECT_FALSE(bids.copy_beside(stock, under_way));
+  bids.note_bid(second, {{.devices = 1, .idle = 59min}});
+  const Bids::Choice next = bids.copy_beside(stock, under_way).value();
+  EXPECT_EQ(next.heir, second);
+  EXPECT_THAT(next.copies, testing::Each(testing::Not(testing::AnyOfArray(first.copies))));
+}
+
 TEST(Giving, LeavesOnlyTheValuesOfAForsakenBlockBehind) {
   Leaver leaver;
   leaver.fill(3, [] { return kBlockBytes * 9 / 10; });

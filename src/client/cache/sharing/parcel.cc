@@ -77,7 +77,7 @@ bool give(Worker& worker, Claim& claim, Head head, const std::string& tag, Durat
 // It keeps the bytes and changes the words, so that no earlier store can land.
 bool renew(Worker& worker, Claim& claim, const std::string& tag, const std::stop_token& stop) try {
   if (!give(worker, claim, static_cast<Head>(worker.head()), tag, kDefaultOfferLifetime, stop)) return false;
-  claim = worker.accept({.tag = tag});
+  claim = worker.accept({.tag = tag}, kDefaultOfferLifetime);
   return true;
 } catch (const Error& error) {
   spdlog::warn("lost {} blocks: {}", claim.block_count(), error.what());
