@@ -29,9 +29,11 @@ The first version, on four cores of a busy machine, with three devices and a lim
 
 ## Floors
 
-0.6.0 let every host but the coldest protect the whole floor, so a tenant at four times its floor evicted another's newest values. Now the hosts' parts add up to the floor.
+0.6.0 let every host but the coldest protect the whole floor, so a tenant at four times its floor evicted another's newest values. Now each host lends its part of the surplus, until none is left.
 
 The first rewrite weighted each host's part by the age of its values, to protect the hottest. It was dropped before it ran. A hot host then lends almost nothing until colder hosts have shed, which takes up to a second, and meanwhile evicts newer values of others: the same fault. Parts in proportion need no weights. Each host looks again after half a block has gone, so all values compete by age until the sum is the floor.
+
+**A wrong guess** was that this needs no margin. Four hosts held 800 MiB over a floor of 256, and were flooded at once. 236 MiB stayed, in one run: the quicker hosts lent again what the slower had evicted and not yet told. Lending half at a time left 253.5 to 255 MiB, in six runs. An exact floor would need each host to publish what it may yet evict, which is the kind of forecast that this design removed.
 
 ## A command that exits with 0
 

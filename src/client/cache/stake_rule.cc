@@ -12,6 +12,9 @@ using Seconds = std::chrono::duration<double>;
 constexpr double kCold = 0.9;  // this and the next are parts of the greatest age
 constexpr double kNearlyCold = 0.8;
 constexpr uint64_t kStepsInLimit = 64;  // for each member
+// A member lends one part in so many of its part of a floor's surplus, and then looks again. With all of it,
+// the quicker would lend a second time what the slower have evicted and not yet told.
+constexpr uint64_t kLentAtOnce = 2;
 constexpr uint64_t kMostIdleMs = uint64_t{1} << 40;
 
 uint64_t part_of(uint64_t bytes, uint64_t own, uint64_t all) {
@@ -45,13 +48,13 @@ StakeAdvice advise(const NamespaceRules& rules, const Stakeholder& own, std::spa
   const uint64_t limit = rules.limit_bytes().value_or(UINT64_MAX);
   const uint64_t floor = rules.floor_bytes().value_or(0);
   const uint64_t excess = beyond(live, limit);
-  StakeAdvice advice{
-      .room = beyond(limit, all),
-      .step = std::max(limit / kStepsInLimit / (others.size() + 1), kBlockBytes),
-      .is_passed = excess > 0,
-      .horizon = std::chrono::duration_cast<Duration>(kNearlyCold * Seconds(others_oldest)),
-      // Above the floor the members' parts add up to it. Below it, any of them may grow into the rest.
-      .kept = live > floor ? part_of(floor, own.bytes, live) : floor - (live - own.bytes)};
+  StakeAdvice advice{.room = beyond(limit, all),
+                     .step = std::max(limit / kStepsInLimit / (others.size() + 1), kBlockBytes),
+                     .is_passed = excess > 0,
+                     .horizon = std::chrono::duration_cast<Duration>(kNearlyCold * Seconds(others_oldest)),
+                     // Below the floor, any member may grow into the rest of it.
+                     .kept = live > floor ? own.bytes - part_of(live - floor, own.bytes, live) / kLentAtOnce
+                                          : floor - (live - own.bytes)};
   if (own.idle < kCold * oldest) {
     if (excess > 0) advice.colder = coldest->head;
     return advice;

@@ -1,5 +1,5 @@
 // The rule by which the members keep to a namespace's limit and floor. Each applies it to the same stakes.
-// The coldest members shed what exceeds the limit, and all divide the floor by what they hold.
+// The coldest members shed what exceeds the limit, and all lend what exceeds the floor.
 #pragma once
 
 #include <optional>
