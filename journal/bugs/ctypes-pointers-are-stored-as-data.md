@@ -6,7 +6,7 @@
 
 **Cause.** The binding looked for pointers in the buffer's format. It did not know `Z`, and ctypes leaves those fields out of the format altogether.
 
-**Fix.** For a ctypes object, or a `memoryview` of one, it also walks the type. `c_void_p` is a plain number to ctypes, and stays one.
+**Fix.** For a ctypes object, or a `memoryview` of one, it also walks the type. `c_void_p` is a plain number to ctypes, and stayed one [at first](void-pointer-was-stored-as-the-value.md).
 
 **Cost.** Some look-ups of attributes for each ctypes buffer. Other buffers pay one comparison.
 

@@ -46,7 +46,7 @@ bool has_pointers(std::string_view format) {
   bool in_name = false;
   for (const char code : format) {
     in_name ^= code == ':';
-    if (!in_name && (code == 'O' || code == 'z' || code == '&')) return true;
+    if (!in_name && (code == 'O' || code == 'z' || code == 'P' || code == '&')) return true;
   }
   return false;
 }
@@ -58,7 +58,7 @@ bool ctype_has_pointers(const py::module_& ctypes, py::handle type) {
     return PyObject_IsSubclass(type.ptr(), ctypes.attr(kind).ptr()) == 1;
   };
   if (is("Array")) return ctype_has_pointers(ctypes, type.attr("_type_"));
-  if (is("_SimpleCData")) return py::str("OzZ").contains(type.attr("_type_"));
+  if (is("_SimpleCData")) return py::str("OzZP").contains(type.attr("_type_"));
   if (!is("Structure") && !is("Union")) return is("_Pointer") || is("_CFuncPtr");
   for (const py::handle base : type.attr("__mro__")) {
     for (const py::handle field : py::getattr(base, "_fields_", py::tuple())) {

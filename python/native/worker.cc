@@ -150,7 +150,9 @@ void share(const SharedWorker& self, py::handle fd, py::handle buffer) {
 
 void close(const SharedWorker& self, double timeout) {
   const std::vector<py::object> shared = std::exchange(std::get_deleter<Closer>(self)->shared_memory, {});
-  without_gil([&] { self->close(to_timeout(timeout)); });
+  const Timeout limit = to_timeout(timeout);
+  end_release_requests(self);
+  without_gil([&] { self->close(limit); });
 }
 
 template <auto Getter>

@@ -339,7 +339,7 @@ class Worker(_Memory):
         return claim
 
     async def release_requests(self) -> AsyncIterator[_native.ReleaseRequest]:
-        """Each request as it comes, without end."""
+        """Each request as it comes, until the worker is closed, which is Unavailable."""
         requests = self.blocking.release_requests()
         loop = asyncio.get_running_loop()
         rung = asyncio.Event()

@@ -1,11 +1,14 @@
 """The operator's calls, among several devices and amid restarts, fences and old folders."""
 
+import asyncio
 import concurrent.futures
 import shutil
+import time
 
 import pytest
 
 import tenure
+import tenure.aio
 from harness import TENURE, run, wait_until
 
 
@@ -22,6 +25,35 @@ def test_a_request_by_size_is_heard_once_and_met_by_blocks_of_any_device(configu
     worker.release_many(claims[150:200])
     assert not fabric.list().releases
     assert requests.get(1.2) is None
+
+
+def test_a_later_queue_hears_a_request_that_came_while_there_was_none(configure):
+    cluster = configure().up()
+    worker = cluster.connect(0)
+    with worker.claim(8):
+        assert worker.release_requests().get(0) is None
+        tenure.Fabric(cluster.dir).release(0, blocks=4, lifetime=120)
+        time.sleep(1.5)  # in which the worker looks at it
+        requests = worker.release_requests()
+        worker.release_requests()  # one that goes leaves the other listening
+        assert requests.get(30).amount == 4
+
+
+def test_a_close_ends_every_wait_for_a_request(configure):
+    async def wait_and_close():
+        worker = await tenure.aio.connect(cluster.dir, 0)
+        requests = worker.blocking.release_requests()
+        waits = [asyncio.ensure_future(anext(worker.release_requests())), asyncio.to_thread(requests.get, 30)]
+        ends = asyncio.gather(*waits, return_exceptions=True)
+        await asyncio.sleep(0.1)
+        await worker.close()
+        assert [*map(type, await asyncio.wait_for(ends, 40))] == [tenure.Unavailable] * 2
+        for queue in requests, worker.blocking.release_requests():
+            with pytest.raises(tenure.Unavailable, match="closed"):
+                queue.get(0)
+
+    cluster = configure().up()
+    asyncio.run(wait_and_close())
 
 
 def test_a_request_by_size_is_not_for_the_next_worker_in_that_slot(configure):

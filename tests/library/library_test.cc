@@ -133,6 +133,24 @@ TEST(Library, ALongTurnMakesWayForACallThatWaitsToStart) {
   }));
 }
 
+TEST(Library, WhatAPollForBeganGoesOnIfBeginThrows) {
+  BareLoop parts;
+  library::SharedLoop& driver = parts.driver;
+  driver.start_background(nullptr);
+  std::this_thread::sleep_for(50ms);  // so that the thread sleeps, with no timer to wake it
+  std::atomic<bool> done = false;
+  Runtime::Timer call;
+  const auto begin = [&] {
+    const MutexLock lock(driver.mutex);
+    call = driver.loop.after(0s, [&] { done = true; });
+    driver.dispatch();
+    throw std::invalid_argument("a second call's");
+  };
+  EXPECT_THROW(driver.poll_for(begin, done, driver.loop.now()), std::invalid_argument);
+  EXPECT_TRUE(eventually([&] { return done.load(); }));
+  driver.stop();
+}
+
 // A caller may look in between a timer's ending its call and the turning thread's marking it done.
 TEST(Library, ACallThatATimerHasEndedStaysDone) {
   BareLoop parts;

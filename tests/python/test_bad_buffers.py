@@ -67,6 +67,7 @@ def structure(*bases, fields, **more):
     ("kind", "is_pointer"),
     [
         (ctypes.c_wchar_p, True),
+        (ctypes.c_void_p, True),
         (ctypes.py_object, True),
         (ctypes.POINTER(ctypes.c_int), True),
         (ctypes.CFUNCTYPE(None), True),

@@ -1,11 +1,25 @@
 #include "client/cache/ledger.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "core/config/keeper_file.h"
 
 namespace tenure::cache {
+namespace {
+
+// The file is sparse. On a full file system, touching a hole would end a thread that blocks SIGBUS.
+template <typename Part>
+bool allocate(Part& part) {
+  const size_t offset = reinterpret_cast<uintptr_t>(&part) % getpagesize();
+  char* const start = reinterpret_cast<char*>(&part) - offset;
+  // A kernel before 5.14 does not know the advice.
+  return TEMP_FAILURE_RETRY(madvise(start, offset + sizeof part, MADV_POPULATE_WRITE)) == 0 ||
+         errno == EINVAL;
+}
+
+}  // namespace
 
 std::unique_ptr<Ledger> Ledger::open(const std::filesystem::path& agent_socket, bool makes) try {
   const std::filesystem::path path = keeper_file(agent_socket, "ledger");
@@ -15,7 +29,8 @@ std::unique_ptr<Ledger> Ledger::open(const std::filesystem::path& agent_socket, 
   if (fstat(file.get(), &found) != 0 || found.st_nlink != 1) return nullptr;
   if (makes && found.st_uid == geteuid()) share_like(agent_socket, path);  // its group may have changed
   const bool is_whole = found.st_size == sizeof(File) || (makes && ftruncate(file.get(), sizeof(File)) == 0);
-  return std::unique_ptr<Ledger>(is_whole ? new Ledger(file) : nullptr);
+  std::unique_ptr<Ledger> ledger(is_whole ? new Ledger(file) : nullptr);
+  return ledger && allocate(ledger->file_.rows) ? std::move(ledger) : nullptr;
 } catch (const std::system_error&) {
   return nullptr;
 }
@@ -42,7 +57,9 @@ Ledger::Row* Ledger::enter(const SpaceName& name, const Index& index) const {
     row->space = space;
   }
   if (row == nullptr) return nullptr;
-  std::copy(name.text.begin(), name.text.end(), file_.names[row - file_.rows.data()].begin());
+  auto& text = file_.names[row - file_.rows.data()];
+  if (!allocate(text)) return row;
+  std::copy(name.text.begin(), name.text.end(), text.begin());
   row->name_bytes = name.text.size();
   return row;
 }

@@ -261,10 +261,14 @@ void SharedLoop::poll(Instant until) {
 }
 
 void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
-  {
+  try {
     const SharedLoop* const outer = std::exchange(about_to_turn, this);
     const absl::Cleanup restore = [outer] { about_to_turn = outer; };
     begin();
+  } catch (...) {
+    const MutexLock lock(mutex);
+    dispatch();  // the calls that it did begin
+    throw;
   }
   const MutexLock lock(mutex);
   caller_expected_ = true;
