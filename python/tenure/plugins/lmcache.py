@@ -98,14 +98,14 @@ class _Salts:
 
     def _try_to_open(self, salt: str) -> PromptCache | None:
         try:
-            cache = self._open.setdefault(salt, self._open_cache(salt))
+            opened = self._open_cache(salt)
         except Error as error:
             if not self._is_failing:
                 log.warning("cannot open the namespace of a cache salt: %s", error)
             self._is_failing = True
             return None
-        self._keep(cache)
         self._is_failing = False
+        self._keep(cache := self._open.setdefault(salt, opened))
         return cache
 
     def _forget_parent(self) -> None:
