@@ -82,7 +82,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         model, sizes = (namespace, storage_config.model_name), describe(storage_config, *_CONFIG_FIELDS)
         self._server = Server()
         self._layout = digest(*model, sizes, direct, tokens_alone)
-        self._rank = _Rank(storage_config.tp_rank, getattr(storage_config, "attn_cp_rank", 0) or 0)
+        self._rank = _Rank(*(getattr(storage_config, each, 0) or 0 for each in ("tp_rank", "attn_cp_rank")))
         self._stage = getattr(storage_config, "pp_rank", None)
         self._cache = PromptCache(
             lambda key: key[_PREFIX:], self._keys_of, namespace=namespace, **cache_options(extra)
@@ -223,7 +223,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
                 f'the host pool "{name}" differs between ranks, but for an MLA model SGLang stores only rank '
                 "0's, so no prompt would ever hit: use a draft model with MLA too, or none"
             )
-        tensor_ranks, context_ranks = self._config.tp_size, getattr(self._config, "attn_cp_size", 1) or 1
+        tensor_ranks, context_ranks = (
+            getattr(self._config, each, 1) or 1 for each in ("tp_size", "attn_cp_size")
+        )
         dcp_rank, dcp_size = (getattr(pool, each, 0) or 0 for each in ("dcp_rank", "dcp_size"))
         ranks = {self._rank, *map(_Rank._make, itertools.product(range(tensor_ranks), range(context_ranks)))}
         self._formats[name] = {
