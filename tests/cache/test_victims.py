@@ -1,12 +1,13 @@
 """A cache evicts only for a present cause, and then its coldest values, wherever they lie."""
 
+import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faults import paused
+from faults import paused, when_granted
 from harness import BLOCK, wait_until
 from releases import PREVIOUS
 from sharing import WAITS_FOR_HOLDERS, start_members
@@ -82,6 +83,24 @@ def test_a_device_that_stands_still_is_not_full(configure, open_cache):
         time.sleep(1.5)
     setting.result()
     assert missing(cache, keys, BLOCK) == 0
+
+
+@pytest.mark.release_only
+def test_sets_go_on_beside_a_dead_device_that_had_room(configure, open_cache):
+    cluster = configure(hosts=2, devices=2, size="64MiB", transport="tcp").start()
+    cache, job, numbers = open_cache(cluster, timeout=3), cluster.connect(1), itertools.count()
+    store(cache, ["first"])
+    cluster.devices[1].kill()
+    claim = when_granted(job.claim, 1, timeout=60)
+
+    def set_next():
+        return cache.set(str(next(numbers)), bytes(BLOCK))
+
+    wait_until(lambda: set_next() and cache.stats().evictions > 0)
+    held = cache.stats().claimed_bytes
+    claim.release()
+    wait_until(lambda: set_next() and cache.stats().claimed_bytes > held)
+    assert all(set_next() for _ in range(4))
 
 
 def test_a_namespace_evicts_nothing_for_the_room_of_deleted_values(one_cluster, open_cache):

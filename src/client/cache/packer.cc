@@ -12,8 +12,18 @@ constexpr Duration kStepTakes = 200ms;
 constexpr uint64_t kLongestStep = 32 * kBlockBytes;
 constexpr uint64_t kGroupBytes = 1 << 20;
 constexpr size_t kGroupValues = 256;
-constexpr size_t kMostParts = 8;
-constexpr size_t kLeastGroupsInPart = 4;
+
+// A device spends more on a run than on a small value's bytes, so those that touch become one.
+void extend(Location& whole, const Location& part) {
+  for (const PermitRun& run : part.runs) {
+    PermitRun* const last = whole.runs.empty() ? nullptr : &whole.runs.back();
+    if (last != nullptr && last->permit == run.permit && last->offset + last->length == run.offset) {
+      last->length += run.length;
+    } else {
+      whole.runs.push_back(run);
+    }
+  }
+}
 
 // On a thread of its own. A value's bytes may be reused meanwhile, but then the store takes no copy of it.
 Store::Packing copy(Worker& worker, Store::Packing packing, Bytes& buffer) {
@@ -33,8 +43,8 @@ Store::Packing copy(Worker& worker, Store::Packing packing, Bytes& buffer) {
     if (groups.empty() || groups.back().bytes >= kGroupBytes || groups.back().copies.size() == kGroupValues)
       groups.emplace_back();
     Group& group = groups.back();
-    std::ranges::copy(each.from.runs, std::back_inserter(group.from.runs));
-    std::ranges::copy(each.to.runs, std::back_inserter(group.to.runs));
+    extend(group.from, each.from);
+    extend(group.to, each.to);
     group.copies.push_back(&each);
     group.bytes += each.from.size;
     total += each.from.size;
@@ -47,26 +57,16 @@ Store::Packing copy(Worker& worker, Store::Packing packing, Bytes& buffer) {
     loads.push_back({&group.from, {&group.into, 1}});
     stores.push_back({&group.to, {&group.stored, 1}});
   }
-  // Each part is stored while the next is loaded.
-  const auto store = [&](size_t first, size_t count) {
-    ValueMover<const std::byte>::move(worker, std::span(stores).subspan(first, count), kCopyTimeout, never);
-    for (size_t at = first; at < first + count; ++at) {
-      for (Store::Copy* const each : groups[at].copies) {
-        each->is_whole = stores[at].outcome == Moved::kWhole;
-        if (stores[at].outcome >= Moved::kRejected) each->stores = Store::Stores::kMayLand;
-      }
+  ValueMover<std::byte>::move(worker, loads, kCopyTimeout, never);
+  if (!std::ranges::all_of(loads, [](const auto& load) { return load.outcome == Moved::kWhole; }))
+    return packing;
+  ValueMover<const std::byte>::move(worker, stores, kCopyTimeout, never);
+  for (size_t at = 0; at < groups.size(); ++at) {
+    for (Store::Copy* const each : groups[at].copies) {
+      each->is_whole = stores[at].outcome == Moved::kWhole;
+      if (stores[at].outcome >= Moved::kRejected) each->stores = Store::Stores::kMayLand;
     }
-  };
-  std::future<void> storing;
-  const size_t most = std::max(kLeastGroupsInPart, (groups.size() + kMostParts - 1) / kMostParts);
-  for (size_t first = 0; first < groups.size(); first += most) {
-    const auto part = std::span(loads).subspan(first, std::min(most, groups.size() - first));
-    ValueMover<std::byte>::move(worker, part, kCopyTimeout, never);
-    if (!std::ranges::all_of(part, [](const auto& load) { return load.outcome == Moved::kWhole; })) break;
-    if (storing.valid()) storing.get();
-    storing = std::async(store, first, part.size());
   }
-  if (storing.valid()) storing.get();
   return packing;
 }
 

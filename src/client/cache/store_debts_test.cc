@@ -139,6 +139,15 @@ TEST(OldLibraries, KeepPrivateValuesFromMoving) {
   }
 }
 
+TEST(OldLibraries, LoseNoPrivateValueForAnotherMember) {
+  FullCache cache;
+  cache.fill(8, true);
+  cache.store->note_old_users(Store::OldUsers::kSome);
+  cache.store->owe({.to = Debt::To::kMember, .blocks = 2, .victims = {Victims::Among::kShared, false}});
+  cache.pay();
+  EXPECT_EQ(cache.store->bytes_in(cache.index->id_of("")), 16 * kPage);
+}
+
 TEST(OldLibraries, ThatComeDuringACopyUndoIt) {
   FullCache cache;
   cache.fill(8);
@@ -196,6 +205,23 @@ TEST(Sets, GoOnWhileLostValuesAreCollected) {
   EXPECT_GT(cache.store->values(), kValues / 2);
   cache.store->collect_erased();
   EXPECT_EQ(cache.store->values(), 0);
+}
+
+TEST(Outages, MakeADebtWaitRatherThanTakeFromAFloor) {
+  FullCache cache;
+  cache.fill(4);
+  cache.supply.share = 8;
+  cache.supply.era = Era{2};
+  cache.store->set_rules({{kShared, {.floor = {1, 0, uint64_t{1} << 20}}}});
+  for (uint64_t key = 1; key <= 16; ++key) ASSERT_TRUE(cache.put({{key, 1}, kShared}));
+  cache.store->set_silent(Era{1}, true);
+  cache.store->owe({.to = Debt::To::kRequest, .blocks = 2});
+  cache.pay();
+  EXPECT_EQ(cache.store->values(), 32);
+  cache.store->set_silent(Era{1}, false);
+  cache.pay();
+  EXPECT_EQ(cache.supply.held.size(), 6);
+  EXPECT_EQ(cache.lost(), 8);
 }
 
 TEST(Outages, MakeNoValueColder) {
