@@ -194,7 +194,8 @@ def test_a_devices_drain_waits_for_the_room_that_a_hosts_drain_will_leave(config
 def test_it_waits_for_that_room_though_the_offers_pause(configure, member, open_cache):
     cluster, leaver, heir, silent = start_with_three_members(configure, member)
     _, claim = fill_both_devices(cluster, leaver, open_cache(cluster), heir)
-    assert heir.delete("own-0")  # for the block that it is to be given
+    # Or its 15 blocks, the claim and the block that it is to be given would exceed the one device that stays.
+    assert heir.delete("own-0")
     with claim, keeper_paused(silent):
         begin_to_drain_host_0(cluster)
         with keeper_paused(leaver):

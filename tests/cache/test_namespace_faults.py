@@ -57,7 +57,6 @@ def test_a_paused_keepers_values_go_on_counting_against_a_limit(configure, open_
         pytest.fail(f"the hosts' users can get {blocks} blocks of values")
 
 
-@known(reason="only shared values are packed, and only 128 blocks at a time")
 @pytest.mark.parametrize(("shared", "pool", "claim"), [(False, 64, 24), (True, 512, 224)])
 def test_a_floor_outlasts_a_claim_that_its_hosts_other_values_could_pay(
     configure, open_cache, shared, pool, claim
