@@ -42,12 +42,13 @@ int simulate(int argc, char** argv) {
   bool has_tenants = false;
   bool judges_evictions = false;
   app.add_flag("--rules", has_rules, "Give the shared namespaces a limit, a floor and a greatest age");
-  app.add_flag("--tenants", has_tenants, "In place of faults, see which values a limit or a floor keeps");
+  app.add_flag("--tenants", has_tenants,
+               "See which values a limit or a floor keeps, also after any --faults");
   app.add_flag("--evictions", judges_evictions, "In place of faults, judge each victim and its cause");
   return tenure::sim::run_seeds(app, argc, argv, [&](tenure::sim::Scheduler& scheduler, uint64_t /*seed*/) {
     stay_on_this_core();
     if (judges_evictions) return tenure::sim::run_evictions_scenario(scheduler);
-    has_tenants ? tenure::sim::run_tenants_scenario(scheduler)
+    has_tenants ? tenure::sim::run_tenants_scenario(scheduler, kinds)
                 : tenure::sim::run_cache_scenario(scheduler, kinds, has_rules);
   });
 }

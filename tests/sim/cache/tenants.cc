@@ -1,4 +1,5 @@
-// Two tenants and no faults, to see which values go: n1 has a limit or a floor, and n2 floods the pool.
+// Two tenants, to see which values go: n1 has a limit or a floor, and n2 floods the pool. Faults strike only
+// if they are named, and between the phases: the rules must hold as well afterwards.
 #include "faults.h"
 #include "scenario.h"
 
@@ -14,14 +15,15 @@ constexpr uint32_t kBatch = 4;
 
 class Tenants {
  public:
-  explicit Tenants(Scheduler& scheduler) : scheduler_(scheduler), chance_(scheduler.chance) {}
+  Tenants(Scheduler& scheduler, std::vector<std::string> kinds)
+      : scheduler_(scheduler), chance_(scheduler.chance), kinds_(std::move(kinds)) {
+    faults_.on_new_index = [](Host& /*host*/) {};
+  }
 
   void play() {
     ledger_.note(kOutage, {}).ended = kRecovery;
     scheduler_.run_until(scheduler_.now() + kRecovery);
-    await([this] {
-      return std::ranges::all_of(cluster_.hosts, [](Host& host) { return host.users[0].can_call(); });
-    });
+    await_calm();
     chance_.one_in(2) ? play_limit() : play_floor();
   }
 
@@ -31,6 +33,23 @@ class Tenants {
   void await(const std::function<bool()>& done) {
     scheduler_.run_until(scheduler_.now() + 1min, done);
     if (!done()) scheduler_.fail("stuck: a call or a command has not ended");
+  }
+
+  void await_calm() {
+    await([this] {
+      return ledger_.calm_at() <= scheduler_.now() &&
+             std::ranges::all_of(cluster_.hosts, [](Host& host) { return host.users[0].can_call(); });
+    });
+  }
+
+  // Returns whether it has, and so may have cost values.
+  bool strike() {
+    if (kinds_.empty() || scheduler_.failed()) return false;
+    faults_.strike(chance_.pick(kinds_));
+    scheduler_.run_until(scheduler_.now() + 1s);
+    faults_.call_off();
+    await_calm();
+    return true;
   }
 
   void set_rule(const std::string& option, BlockCount blocks) {
@@ -106,18 +125,19 @@ class Tenants {
     const auto slack = static_cast<uint32_t>(cluster_.hosts.size() * kInBlock);
     uint32_t limit = chance_.between(12, 32) * kInBlock;
     set_rule("--limit", limit / kInBlock);
-    const bool is_unmanaged = chance_.one_in(3);
+    const bool is_unmanaged = kinds_.empty() && chance_.one_in(3);
     for (Service& manager : cluster_.managers) {
       if (is_unmanaged) manager.kill();
     }
     pause_ = chance_.spread(10us, 20ms);
     uint32_t& written = next_[kTenant];
     for (int phase = 0; phase < 3; ++phase) {
+      const uint32_t lost = phase > 0 && strike() ? written : 0;
       const Hosts writers = some_hosts();
       for (const uint32_t end = written + limit * 5 / 4; written < end && !scheduler_.failed();) {
         write(writers, kTenant);
         const uint64_t held = values();
-        if (held > limit + slack || held < std::min(written, limit - slack) || failed_sets_ > 0) {
+        if (held > limit + slack || held < std::min(written - lost, limit - slack) || failed_sets_ > 0) {
           scheduler_.fail("limit: it has {} of {} values, of which {} may stay; {} sets failed", held,
                           written, limit, failed_sets_);
         }
@@ -149,6 +169,7 @@ class Tenants {
       scheduler_.fail("floor: the flood has only {} values while the floor is unused", held);
     const auto keys = static_cast<uint32_t>(floor * kInBlock);
     for (int pass = 0; pass < 4; ++pass) {
+      if (pass == 1) strike();
       for (uint32_t key = 0; key < keys && !scheduler_.failed(); ++key) {
         if (present(key, key + 1) == 0) begin_sets(*chance_.pick(users), kTenant, key, 1);
         await_calls();
@@ -163,10 +184,12 @@ class Tenants {
 
   Scheduler& scheduler_;
   Chance& chance_;
+  const std::vector<std::string> kinds_;
   Ledger ledger_{scheduler_, false};
-  const unsigned devices_ = chance_.between(1, 2);
+  const unsigned devices_ = kinds_.empty() ? chance_.between(1, 2) : chance_.between(2, 4);
   Cluster cluster_{
       scheduler_, ledger_, {static_cast<unsigned>(chance_.between(2, 4)), devices_, kPool / devices_, kSize}};
+  Faults faults_{cluster_, ledger_};
   std::array<uint32_t, kSpaces> next_{};  // keys
   Duration pause_{};
   unsigned calls_ = 0;
@@ -175,6 +198,8 @@ class Tenants {
 
 }  // namespace
 
-void run_tenants_scenario(Scheduler& scheduler) { Tenants(scheduler).play(); }
+void run_tenants_scenario(Scheduler& scheduler, const std::vector<std::string>& kinds) {
+  Tenants(scheduler, kinds).play();
+}
 
 }  // namespace tenure::sim
