@@ -206,7 +206,7 @@ size_t Cache::set_prefix(std::span<CacheSet> pages, std::span<const std::string_
                          std::optional<CacheGroup> group) {
   for (const CacheSet& page : pages) check_key(page.key);
   const CacheGroup own{pages.empty() ? "" : pages.back().key, before.empty() ? "" : before.back()};
-  cache::Prompt prompt;
+  cache::Prompt prompt{before, pages};
   use_pages(*this, before);  // so that they are spared too
   parts_->set(pages, {group.value_or(own), &prompt});
   use_pages(*this, before);

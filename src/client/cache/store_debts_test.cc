@@ -148,6 +148,17 @@ TEST(OldLibraries, LoseNoPrivateValueForAnotherMember) {
   EXPECT_EQ(cache.store->bytes_in(cache.index->id_of("")), 16 * kPage);
 }
 
+TEST(OldLibraries, LoseNoPrivateValueForALargeOneAmongGaps) {
+  TestCache cache;
+  constexpr int kValues = 8 * kBlockBytes / 2048;
+  for (int key = 0; key < kValues; ++key) ASSERT_TRUE(cache.set(std::to_string(key), 2048));
+  for (int key = 0; key < kValues; key += 2) cache.index->erase(cache.name(std::to_string(key)));
+  cache.store->collect_erased();
+  cache.store->note_old_users(Store::OldUsers::kSome);
+  EXPECT_TRUE(cache.set("large", kBlockBytes));
+  EXPECT_EQ(cache.store->values(), kValues / 2 + 1);
+}
+
 TEST(OldLibraries, ThatComeDuringACopyUndoIt) {
   FullCache cache;
   cache.fill(8);

@@ -6,6 +6,8 @@ namespace tenure::cache {
 
 // A prompt whose pages are being set, from first to last.
 struct Prompt {
+  std::span<const std::string_view> before;
+  std::span<const CacheSet> pages;
   // Each page is dated just before the one before it, and none that is this new is evicted for the next.
   Instant coldest = Instant::clock::now();
   bool is_cut = false;  // a page has found no room, so the rest would be of no use
