@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from harness import BLOCK
-from keepers import keeper_paused
+from harness import BLOCK, wait_until
+from keepers import keeper_paused, restart_keeper
 from sharing import WAITS_FOR_HOLDERS, start_members
 from values import KIB
 
@@ -40,6 +40,24 @@ def test_a_lowered_greatest_age_holds_once_the_command_has_succeeded(configure, 
         assert done.returncode == 1 and "host-0" in done.stderr, done.stderr
     set_rules(cluster, "--max-age", "100ms")
     assert cache.get("key") is None
+
+
+def test_a_new_keeper_keeps_an_age_that_its_only_device_has_missed(configure, open_cache):
+    cluster = start_members(configure, hosts=1, devices=2)
+    cluster.tenure("device", "drain", 0)
+    cache, lasting = (open_cache(cluster, 0, 5, shared=True, namespace=name) for name in ("ruled", "lasting"))
+    assert cache.set("key", b"value") and lasting.set("key", b"value")
+    cluster.devices[1].pause()
+    assert cluster.tenure("namespace", "set", "ruled", "--max-age", "1s", check=False).returncode == 1
+    time.sleep(2)
+    for daemon in *cluster.managers, cluster.devices[0]:
+        daemon.stop()
+    cluster.devices[1].resume()
+    wait_until(lambda: lasting.get("key") == b"value")
+    restart_keeper(cluster, lasting)
+    wait_until(lambda: lasting.get("key") == b"value" and cache.set("later", b"value"))
+    time.sleep(1)
+    assert cache.get_many(["key", "later"]) == [None, None]
 
 
 @known(reason="a stake lapses after 10 s")
