@@ -120,3 +120,23 @@ def test_a_floor_protects_what_is_left_once_another_hosts_part_has_gone(configur
         assert all(flood.set(str(number), PAGE) for number in range(1000))
         assert all(kept.exists_many(keys))
         restart_keeper(cluster, kept)
+
+
+@pytest.mark.parametrize("deleter", [0, 1])
+def test_a_floor_is_whole_just_after_another_hosts_part_is_deleted(configure, open_cache, deleter):
+    cluster = start(configure, ("kept", "--floor", 16 * BLOCK), hosts=2)
+    first, second, other = (
+        open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True, namespace=name)
+        for head, name in ((0, "kept"), (1, "kept"), (1, "other"))
+    )
+    keys = [str(number) for number in range(16 * BLOCK // len(PAGE))]
+    for turn in range(4):
+        deleted = [f"{turn}-{key}" for key in keys]
+        for cache, own in (second, keys), (first, deleted), (other, deleted):
+            assert all(cache.set_many((key, PAGE) for key in own))
+        time.sleep(1.5 + 0.13 * turn)
+        assert all((first, second)[deleter].delete_many(deleted))
+        cluster.tenure("extent", "release", "--head", 1, "--size", 14 * BLOCK, "--wait", "30s")
+        assert all(second.exists_many(keys))
+        assert second.clear() and other.clear()
+        restart_keeper(cluster, second)  # or it would stay small for a minute

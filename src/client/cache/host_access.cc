@@ -225,6 +225,15 @@ void HostAccess::note_sharing() {
   tell_keeper();
 }
 
+void HostAccess::note_erasure(const SpaceIdentity& space) {
+  const MutexLock lock(mutex_);
+  if (!index_ || index_->header().any_erased == 0) return;
+  const std::optional<SpaceOwner> owner = index_->owner_of(index_->id_of(space));
+  if (!owner || owner->notes.is_ruled == 0) return;
+  untold_ = true;
+  tell_keeper();
+}
+
 bool HostAccess::tell_keeper() {
   if (!anchor_ || !index_) return false;
   // A capacity may have been stated under an id that has gone to another name.

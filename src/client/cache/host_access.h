@@ -79,6 +79,8 @@ class HostAccess {
   Switchboard& switchboard() { return switchboard_; }
   // This keeper and each later one are then told to listen, so that they can take a drained host's values.
   void note_sharing();
+  // After an erasure. If the namespace has rules, the keeper then tells the other hosts at once.
+  void note_erasure(const SpaceIdentity& space);
 
  private:
   IndexAndWorker known_view();

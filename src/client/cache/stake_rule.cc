@@ -54,7 +54,8 @@ StakeAdvice advise(const NamespaceRules& rules, const Stakeholder& own, std::spa
                      .horizon = std::chrono::duration_cast<Duration>(kNearlyCold * Seconds(others_oldest)),
                      // Below the floor, any member may grow into the rest of it.
                      .kept = live > floor ? own.bytes - part_of(live - floor, own.bytes, live) / kLentAtOnce
-                                          : floor - (live - own.bytes)};
+                                          : floor - (live - own.bytes),
+                     .lends = floor > 0 && live > floor};
   if (own.idle < kCold * oldest) {
     if (excess > 0) advice.colder = coldest->head;
     return advice;

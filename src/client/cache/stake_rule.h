@@ -28,6 +28,7 @@ struct StakeAdvice {
   Duration horizon{};                 // of those that it sheds
   uint64_t swaps_above = UINT64_MAX;  // so many bytes: its sets may then evict what is older than the horizon
   uint64_t kept = 0;                  // of the floor: up to so many, the namespace's values go last
+  bool lends = false;                 // the live members hold more than the floor
   std::optional<Head> colder;         // which should shed, and may not know
 };
 
