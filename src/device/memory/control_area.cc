@@ -47,6 +47,21 @@ DeviceTime grace_given(const Call& call, DeviceTime standing, DeviceTime asked) 
   return std::min(call.caller.role == Role::kWorker ? std::max(standing, asked) : asked, call.now + kGrace);
 }
 
+// A giver of 0.6.0 picks among the first eight unused records, and would try those until its timeout.
+void hide_kept_records(const Caller& caller, const Layout& layout, Address address,
+                       std::span<std::byte> out) {
+  using Inbox = std::array<OfferState, kOffersPerHead>;
+  if (out.size() != sizeof(Inbox) || caller.role != Role::kWorker || !layout.offers.contains(address) ||
+      layout.offers.index_of(address) / kOffersPerHead == raw(caller.head))
+    return;
+  auto inbox = read_as<Inbox>(out);
+  const auto is_unused = [](OfferState state) { return state.stage() == OfferStage::kUnused; };
+  const std::span kept = std::span(inbox).subspan(kOffersOfOthers);
+  if (std::ranges::count_if(std::span(inbox).first(kOffersOfOthers), is_unused) >= std::ssize(kept)) return;
+  std::ranges::replace_if(kept, is_unused, OfferState().moved_to(OfferStage::kWriting, 0));
+  std::ranges::copy(bytes_of(inbox), out.begin());
+}
+
 }  // namespace
 
 // The record around that address, if parties store several of its words at once, and others load them. With
@@ -110,6 +125,7 @@ Status ControlArea::load(const Call& call, const Range& range, std::span<std::by
     load_bodies(range.address, out);
   } else {
     load_whole_units(range.address, out);
+    hide_kept_records(call.caller, memory_.layout(), range.address, out);
   }
   return Status::kOk;
 }

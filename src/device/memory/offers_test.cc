@@ -58,6 +58,24 @@ TEST(Inboxes, KeepTheirLastRecordsForTheirOwnHost) {
   EXPECT_EQ(begins(own, kOffersOfOthers), Status::kOk);
 }
 
+TEST(Inboxes, SeemFullToOtherHostsOnceOnlyThoseAreLeft) {
+  Rig rig;
+  const Client other = rig.worker(0);
+  const Client own = rig.worker(1);
+  const auto unused_to = [&](const Client& client) {
+    const auto inbox =
+        client.read<std::array<OfferState, kOffersPerHead>>(rig.layout.offers.at(kOffersPerHead));
+    return std::ranges::count(inbox, OfferStage::kUnused, &OfferState::stage);
+  };
+  const uint64_t writing = OfferState().moved_to(OfferStage::kWriting, other.holder().bits()).bits();
+  for (uint32_t entry = 0; entry < kOffersOfOthers; ++entry) {
+    ASSERT_EQ(unused_to(other), (entry + 8 > kOffersOfOthers ? kOffersOfOthers : kOffersPerHead) - entry);
+    ASSERT_EQ(other.swap(rig.layout.offers.at(Layout::offer_index(Head{1}, entry)), 0, writing), Status::kOk);
+  }
+  EXPECT_EQ(unused_to(other), 0);
+  EXPECT_EQ(unused_to(own), kOffersPerHead - kOffersOfOthers);
+}
+
 // Head 0 may hold four blocks, and has given three to head 1.
 class OpenGive : public testing::Test {
  protected:
