@@ -582,6 +582,21 @@ def test_a_parcel_waits_for_an_heir_that_is_paused_for_longer_than_an_offer_usua
     assert leave(cluster, 0)["passed_on"] == 30 and not missing(heir, values)
 
 
+def test_a_drain_ends_though_an_idle_heirs_keeper_is_killed_before_its_receipt(tapped, member):
+    cluster, tap = tapped
+    _, manifest, (_, heir, other) = hold_after_the_give(cluster, tap, member)
+    keeper = heir.stats().keeper_pid
+    hints = tap.trap("worker", "cas", head=1, least=30 * 24)
+    manifest.let_go()
+    hints.wait()
+    heir.close()
+    os.kill(keeper, signal.SIGKILL)
+    hints.let_go()
+    counts = cluster.json("cache", "leave", "--head", 0, "--within", "60s")["cache"]
+    assert sum(counts.values()) == 30
+    wait_until(lambda: other.delete("absent") is False)
+
+
 def hold_a_long_manifest(cluster, tap, member):
     """As hold_after_the_give(), in a drain, and with more of a list than is ever under way at once."""
     leaver, heir, other = (member(cluster, head) for head in range(3))

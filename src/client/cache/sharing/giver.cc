@@ -16,6 +16,7 @@ using Stage = Parcel::Stage;
 constexpr int kRoundsOfAParcel = 1s / kRound;  // in one stage, after which the next does not wait for it
 constexpr int kRoundsOfAShare = 5s / kRound;
 constexpr int kRoundsOfAnAbsentHeir = 10s / kRound;
+constexpr int kRoundsOfAnHeirsRestart = 30s / kRound;  // its agent takes 5 s, if it can start a keeper
 
 }  // namespace
 
@@ -207,9 +208,9 @@ void Giver::begin_round() {
   for (Parcel& parcel : parcels_) {
     const Head heir = parcel.choice().heir;
     parcel.begin_round(bids_ && bids_->answers(heir));
-    // One that is between two keepers is in the census, though on no roll.
-    const bool has_no_heir =
-        census.is_whole && !census.members.contains(heir) && parcel.unanswered() > kRoundsOfAnAbsentHeir;
+    // One that is between two keepers is in the census, though it may be on no roll.
+    const int patience = census.members.contains(heir) ? kRoundsOfAnHeirsRestart : kRoundsOfAnAbsentHeir;
+    const bool has_no_heir = is_gone(heir) && parcel.unanswered() > patience;
     if (parcel.stage() == Stage::kGiven && (has_no_heir || is_fenced_in(parcel.via()))) parcel.abandon();
   }
   for (auto& [head, share] : shares_) ++share.unanswered;

@@ -298,6 +298,16 @@ TEST(Giving, HasHeirsCopyAtOnceOnlyIfTheirVictimsAreAboutAsOld) {
   EXPECT_THAT(next.copies, testing::Each(testing::Not(testing::AnyOfArray(first.copies))));
 }
 
+TEST(Giving, KeepsAParcelToTheDevicesOfItsFirstLot) {
+  Leaver leaver;
+  leaver.fill(4, [] { return kBlockBytes; });
+  Bids bids(64, 1);
+  bids.begin_round({{{kHeir, {true, true}}}, true});
+  bids.note_bid(kHeir, {{.devices = 3, .room = 64}});
+  Stock stock(*leaver.index, {{1}, {2}, {1}, {2}});
+  EXPECT_THAT(bids.choose(stock).value().lot.blocks, testing::ElementsAre(BlockId{3}, BlockId{1}));
+}
+
 TEST(Giving, LeavesOnlyTheValuesOfAForsakenBlockBehind) {
   Leaver leaver;
   leaver.fill(3, [] { return kBlockBytes * 9 / 10; });
