@@ -38,7 +38,7 @@ def test_a_deleted_value_does_not_come_back_from_the_heir_of_a_killed_keeper(mem
     manifest.wait()
     with tap.condition("no requests", "worker", head=1, purpose=0):  # so it cannot accept
         # Its bid, once it has the 2 values' manifest.
-        has_it = trap_frame(tap, "letter", struct.pack("<Q2I", 16 + 2 * 72, 1, 0), head=1)
+        has_it = trap_frame(tap, "letter", struct.pack("<Q2I", 16 + 2 * 80, 1, 0), head=1)
         manifest.let_go()
         has_it.wait()
         has_it.let_go()
