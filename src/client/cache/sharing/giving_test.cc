@@ -354,6 +354,18 @@ TEST(Bids, WaitsAWhileForTheHeirWithTheOldestValues) {
   EXPECT_EQ(choose_after_refusal().value().heir, newer);
 }
 
+TEST(Bids, WaitsItsTurnAtABusyHeirWithoutEnd) {
+  Leaver leaver;
+  leaver.fill(1, [] { return 1000; });
+  Bids bids(1, 1);
+  for (int round = 0; round < 2min / kRound; ++round) {
+    bids.begin_round({{{kHeir, {true, true}}}, true});
+    bids.note_bid(kHeir, {{.devices = 1, .is_busy = 1, .idle = 1h}});
+    bids.note_decline(leaver.choose(bids).value());
+    ASSERT_TRUE(bids.has_hope({})) << round;
+  }
+}
+
 TEST(Bids, WaitsForAPausedKeeperWithoutEndAndForAnAbsentOneAWhile) {
   EXPECT_EQ(rounds_of_hope({.is_on_roll = true, .listens = true}), 1h / kRound);
   EXPECT_EQ(rounds_of_hope({.is_on_roll = true}), 70s / kRound);
