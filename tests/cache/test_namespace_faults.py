@@ -92,6 +92,19 @@ def test_a_floor_outlasts_a_claim_that_its_hosts_other_values_could_pay(
             pytest.fail(f"{lost} of its {len(keys)} values are lost")
 
 
+@known(reason="a value counts until the one that replaces it is whole")
+def test_a_batch_that_replaces_values_costs_another_host_none(configure, open_cache):
+    cluster = start_members(configure, hosts=2, size="512MiB")
+    set_rules(cluster, "--limit", "100MiB")
+    idle, writer = (member(cluster, open_cache, head) for head in range(2))
+    old, new = keys_of("old", 24), keys_of("new", 24)
+    for cache, keys in (idle, old), (writer, new), (writer, new), (writer, new):
+        assert all(cache.set_many((key, PAGE) for key in keys))
+        time.sleep(1)
+    if lost := idle.exists_many(old).count(False):
+        pytest.fail(f"{lost} of its {len(old)} values are lost")
+
+
 @known(reason="a name keeps its place on the devices")
 def test_a_lifted_rule_frees_its_place(configure):
     cluster = start_members(configure, hosts=1, devices=1)

@@ -102,6 +102,24 @@ def test_a_limit_is_met_again_when_a_paused_keeper_returns(configure, open_cache
     assert caches[1].stats().values == count
 
 
+def test_a_fenced_hosts_values_stop_counting_at_once(configure, open_cache):
+    cluster = start(configure, ("bounded", "--limit", LIMIT), hosts=3, devices=2)
+    idle, fenced, writer = (
+        open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True, namespace="bounded") for head in range(3)
+    )
+    keys = [str(number) for number in range(10 * BLOCK // len(PAGE))]
+    assert all(idle.set_many((key, PAGE) for key in keys))
+    for turn in range(5):
+        wait_until(lambda: all(fenced.set_many((f"lost-{key}", PAGE) for key in keys)))
+        time.sleep(1.2 + 0.05 * turn)
+        cluster.tenure("fence", 1)
+        later = [f"later-{key}" for key in keys]
+        assert all(writer.set(key, PAGE) for key in later)
+        assert all(idle.exists_many(keys)) and all(writer.exists_many(later))
+        wait_until(lambda later=later: all(found is not None for found in writer.delete_many(later)))
+        cluster.wait_attached(1)
+
+
 def test_a_floor_protects_what_is_left_once_another_hosts_part_has_gone(configure, open_cache):
     cluster = start(configure, ("kept", "--floor", 16 * BLOCK), hosts=2)
     cluster.tenure("quota", 0, 24 * BLOCK, "--timeout", "60s")
