@@ -12,15 +12,14 @@
 #include <future>
 
 #include "client/cache/block_holder.h"
-#include "client/cache/drain_reporter.h"
 #include "client/cache/sharing/lender.h"
 
 namespace tenure::cache {
 
 class Relocation {
  public:
-  Relocation(Worker& worker, BlockHolder& holder, Store& store, const Lender& lender, DrainReporter& reporter)
-      : worker_(worker), holder_(holder), store_(store), lender_(lender), reporter_(reporter) {}
+  Relocation(Worker& worker, BlockHolder& holder, Store& store, const Lender& lender)
+      : worker_(worker), holder_(holder), store_(store), lender_(lender) {}
 
   // `asked` may name more, that are claimed and not yet the store's. REQUIRES: the coldest come first.
   void add(std::span<const BlockId> ids, std::span<const uint64_t> asked);
@@ -55,7 +54,6 @@ class Relocation {
   BlockHolder& holder_;
   Store& store_;
   const Lender& lender_;
-  DrainReporter& reporter_;
   std::deque<Move> waiting_;  // the coldest first
   Moves frozen_;              // until their writers have finished, or been given up
   std::future<Moves> copying_;
