@@ -51,9 +51,16 @@ At first that included growth into free room just before the pool filled, and th
 
 ## Hits
 
-`uneven_hits.py chats`, on a busy machine, as percentages of one LRU's hits:
+These are single runs of `uneven_hits.py chats` on a very busy machine, as percentages of one LRU's hits in each phase. Seed 1 is from before the managers limited debts to what is wanted.
 
-| Day | Phases |
-|---|---|
-| Idle hosts | 98.4, 98.8, 97.6, 97.1, 96.8 |
-| Prefill hosts | 98.8, 97.6, 97.3, 95.9, 97.0 |
+| Day | Seed | Build | Phases |
+|---|---|---|---|
+| Idle hosts | 1 | This | 98.4, 98.8, 97.6, 97.1, 96.8 |
+| Idle hosts | 2 | This | 98.5, 97.5, 98.3, 97.5, 96.9 |
+| Prefill hosts | 1 | This | 98.8, 97.6, 97.3, 95.9, 97.0 |
+| Prefill hosts | 2 | This | 98.6, 96.6, 97.4, 95.4, 95.8 |
+| Prefill hosts | 3 | This | 98.8, 98.1, 97.6, 96.8, 97.2 |
+| Prefill hosts | 3 | 0.6.0 | 98.8, 97.9, 97.7, 97.7, 96.3 |
+| Prefill hosts | 3 | A 24th of the pool may lie free, and not a 64th | 98.9, 97.5, 96.6, 97.5, 93.4 |
+
+I had guessed that more free room would spare bursts their own evictions. That one run does not show it.
