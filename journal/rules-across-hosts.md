@@ -43,6 +43,8 @@ Commands take turns by a word on each device, and check the places and the floor
 
 ## Left as it was
 
+- **A lifted rule keeps its place.** Its record is what overrules a manager that returns with an old disk. Reusing the place needs a counter below which forgotten rules count as lifted, and a way to rewrite a record that no reader, of 0.6.0 either, can see half done. A mistake in either applies one tenant's limit to another. It was designed, and not built.
+- **A batch that replaces values counts twice** until it is whole, since both copies take room. Near a limit, 48 values that were replaced at once cost another host 3 of its 45.
 - **A keeper that is silent for 10 s stops counting,** though its own host's users still get its values. Counting it for as long as it is on the roll would let one paused host leave a tenant no cache anywhere else. Making those users miss would cost hits, and free no byte.
 - **A library's clear or delete still needs every keeper.** To do without one, every hit would have to check the devices for a clear that its keeper has missed. `tenure namespace clear` asks the agents, and needs no keeper to run.
 - **A new keeper that reaches only a device with older rules follows their limits and floors.** That takes a command which has exited with 1. It has the greatest ages from the last keeper. A limit would be of no use without a place on a device, where the stakes lie.
