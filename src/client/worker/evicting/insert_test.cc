@@ -511,6 +511,28 @@ TEST_F(SilentDevice, CostsAFewVictimsHoweverManyInsertsMeetItsOutage) {
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(cache.insert({1}));
 }
 
+TEST_F(SilentDevice, HoldsUpNoInsertForGoodThoughEvictGivesItsClaimsFirst) {
+  for (int count = 0; count < 100; ++count) cache.insert({1});
+  cache.pool.pass(6s);
+  for (int count = 0; count < 200; ++count) cache.insert({1});
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(cache.insert({1}));
+}
+
+TEST_F(SilentDevice, CostsNoMoreInALongOutageIfTheWorkerHasLittleElse) {
+  while (cache.core.router().held(1) > 20) {
+    cache.core.release(cache.held.back(), 1s, [](const Result<bool>&) {});
+    cache.held.pop_back();
+    cache.pool.pass(1ms);
+  }
+  for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
+  const Task<bool> dialling = cache.core.router().tenancy(0)->session.reachable();
+  cache.pool.pass(6s);
+  const size_t before = cache.held.size();
+  for (int count = 0; count < 100; ++count) cache.insert({1});
+  EXPECT_LE(before - cache.held.size(), 2 * Cache::kBlocks / LateToll::kPart)
+      << "of what it held as that began";
+}
+
 // The cache fills the first device. The second is free, and has just become late.
 class RoomOnALateDevice : public testing::TestWithParam<Duration> {
  protected:
