@@ -163,7 +163,7 @@ def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstan
     giver, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
     giver.claim(4).give(1, "kv")
     holder.execute("claim = worker.accept('kv')")
-    for other in giver.claim_many([1] * 256):
+    for other in cluster.connect(1).claim_many([1] * 256):  # no other host can fill it
         other.give(1, "other")
     assert fabric.release(1, tag="kv") == 4
     holder.execute("claim.release()")
