@@ -63,9 +63,10 @@ BlockCount sum_of(std::span<const Appetite> parties) {
 std::vector<BlockCount> spread(BlockCount relief, std::span<const Appetite> debts) {
   const std::optional<double> level = control::fair_level(relief, debts);
   std::vector<BlockCount> parts;
-  for (const Appetite& debt : debts)
+  for (const Appetite& debt : debts) {
     parts.push_back(level ? std::min(debt.most, control::share_at(*level, debt.weight, parts.size()))
                           : debt.most);
+  }
   return parts;
 }
 
