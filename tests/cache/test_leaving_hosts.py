@@ -16,7 +16,7 @@ import pytest
 
 from harness import BLOCK, is_running, native_env, pause, wait_until, watch
 from keepers import keeper_paused, restart_keeper, stop_keeper
-from releases import V0_5_1, build
+from releases import PREVIOUS, V0_5_1, build
 from sharing import WAITS_FOR_HOLDERS, start_members, start_sharing, trap_frame, trap_manifest
 from values import KIB, spawn_user, value_of
 from wiretap import OPS, Link, Trap, Wiretap
@@ -841,3 +841,24 @@ def test_the_last_releases_values_are_passed_on_but_not_to_its_keepers(configure
         assert beside_old.stats().values == 1
         restart_keeper(cluster, beside_old)
         assert leave(cluster, 1)["passed_on"] == 30 and not missing(beside_old, values)
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)  # it may have to build that release
+@pytest.mark.parametrize("old", [0, 1], ids=["from it", "to it"])
+@pytest.mark.parametrize("full", [False, True], ids=["blocks", "copies"])
+def test_parcels_pass_between_this_release_and_the_last(configure, member, old, full):
+    cluster = start_members(configure, hosts=2)
+    argv = [build(PREVIOUS) / "bin" / "tenure", "cache", "--head", str(old), "--dir", cluster.dir]
+    with subprocess.Popen(argv, env=native_env()) as keeper, contextlib.ExitStack() as stack:
+        stack.callback(keeper.kill)
+        wait_until((cluster.runtime / f"host-{old}.cache.sock").exists)
+        leaver, heir = caches = [member(cluster, head) for head in range(2)]
+        assert caches[old].stats().keeper_pid == keeper.pid
+        fill(heir, "cold", 4, BLOCK)
+        if full:
+            cluster.tenure("quota", 1, "8MiB")
+            time.sleep(3)  # so that their ages differ by more than any letter takes
+        values = fill(leaver, "key", 5000, 100)
+        counts = leave(cluster, 0)
+        assert counts["passed_on"] == sum(counts.values()) == len(values) and not missing(heir, values)
