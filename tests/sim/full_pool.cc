@@ -128,9 +128,11 @@ class FullPool {
     run_until(ends);
     end_event();
     run_until(leaves + 100ms);
+    const auto all = static_cast<double>(world_.blocks - crumbs_of(size));
+    expect("after an event, the pair", world_.blocks_of(first.head) + world_.blocks_of(late.head),
+           kDuePart * all);
     late.release_all();
     run_until(returns);
-    const auto all = static_cast<double>(world_.blocks - crumbs_of(size));
     expect("after an event, the host that is left", world_.blocks_of(first.head), kDuePart * all);
     late.hoard({size, Greed::kReplaces, returns + kJoining});
     run_until(returns + kJoining);

@@ -45,7 +45,7 @@ class GrowingCache : public testing::Test {
 
   void insert_for(Duration time, Duration apart = 1ms) {
     for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(apart)) {
-      insert({least_blocks + dice() % 8});
+      insert({least_blocks + dice() % sizes});
       for (device::Rig& rig : pool.rigs) rig.drain();
     }
   }
@@ -61,6 +61,7 @@ class GrowingCache : public testing::Test {
   std::vector<device::Client> rivals;
   std::mt19937 dice{1};         // NOLINT(cert-msc32-c,cert-msc51-cpp)
   BlockCount least_blocks = 1;  // of an insert
+  BlockCount sizes = 8;         // with only one, a full cache's inserts never search
   uint32_t share = Figures::kNoShare;
   std::optional<size_t> missed;  // by the manager
   std::deque<Handle> held;
@@ -176,35 +177,39 @@ TEST_F(GrowingCache, ThatIsFarBelowItsShareSoonUsesRoomThatIsMadeForIt) {
 }
 
 TEST_F(GrowingCache, GrowsOntoADeviceAgainOnceItsDrainHasEnded) {
+  least_blocks = 4;
+  sizes = 1;
   add_devices(2);
   const device::Rig& rig = pool.rigs[1];
   const Address admitting = rig.layout.header.start + offsetof(ControlHeader, admitting);
   ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kServing, ControlHeader::kDraining), Status::kOk);
-  share = 2 * kBlocks;
   const Task<> managing = manage();
   core.room().survey().refresh(0b10, pool.now());
   fill();
   ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kDraining, ControlHeader::kServing), Status::kOk);
   insert_for(3s);
-  EXPECT_GT(blocks_held, 0.9 * share);
+  EXPECT_GT(blocks_held, 0.9 * 2 * kBlocks);
 }
 
 TEST_F(GrowingCache, GrowsOntoADeviceThatOnlyTheManagersCannotReach) {
+  least_blocks = 4;
+  sizes = 1;
   add_devices(2);
   rival_holds(1, kBlocks);
-  share = 2 * kBlocks;
   const Task<> managing = manage();
   fill();
   missed = 1;
   rival_holds(1, kBlocks, false);
   insert_for(3s);
-  EXPECT_GT(blocks_held, 0.9 * share);
+  EXPECT_GT(blocks_held, 0.9 * 2 * kBlocks);
 }
 
 // The worker lies on device 0, and an order for the last blocks of device 1 meets a stall there.
 class StalledOrder : public GrowingCache {
  protected:
   StalledOrder() {
+    least_blocks = 4;
+    sizes = 1;
     add_devices(3);
     rival_holds(1, kBlocks);
     rival_holds(2, kBlocks);
@@ -212,7 +217,7 @@ class StalledOrder : public GrowingCache {
     managing = manage();
     fill();
     insert_for(3s);
-    rival_holds(1, 2, false);
+    rival_holds(1, 64, false);
     pool.paused_until[1] = pool.now() + 9s;
     insert_for(1s, 10ms);
   }
@@ -228,6 +233,7 @@ class StalledOrder : public GrowingCache {
 TEST_F(StalledOrder, HoldsUpNoGrowthElsewhere) { EXPECT_TRUE(grows_within(2s)); }
 
 TEST_F(StalledOrder, NorAfterTheStall) {
+  rival_holds(1, 64);  // so the order wins nothing
   insert_for(8500ms, 10ms);
   EXPECT_TRUE(grows_within(3s));
 }
