@@ -3,6 +3,9 @@
 Since inserts only renew, a busy worker may ask a device nothing else. Three bugs of 0.6.0 were readings that only such a question would have replaced. This lists what a fault or a command leaves in a worker or a manager.
 A new entry needs an end that does not depend on the program's calls. The simulation's scene `recover` checks the outcome.
 
+Its first form, and three unit tests, passed without the fixes. A rival's leaving makes another device ample, which lifts the ceiling, and a worker that is owed much or has inserts of several sizes looks around anyway.
+The scene now also judges the pool before the rival leaves, and fails 3 of 400 seeds without the fixes.
+
 ## In a worker
 
 | State | Set by | Ended by |
