@@ -37,3 +37,13 @@ def test_a_prompt_on_two_hosts_is_evicted_from_its_end(configure, open_cache):
     found = hosts[2].exists_many(keys)
     if (usable := [*found, False].index(False)) < sum(found) - 4:
         pytest.fail(f"{sum(found)} pages stay, and {usable} are usable")
+
+
+@pytest.mark.xfail(reason="a chain of blocks is cut only for lack of room", raises=pytest.fail.Exception)
+def test_no_heir_gets_all_of_a_host_whose_values_chain_its_blocks(configure, open_cache):
+    cluster = start_members(configure)
+    leaver, *heirs = (open_cache(cluster, head, WAITS_FOR_HOLDERS, shared=True) for head in range(3))
+    assert all(leaver.set(str(number), bytes(1_500_000)) for number in range(20))
+    cluster.tenure("cache", "leave", "--head", 0)
+    if max(heir.stats().values for heir in heirs) > 16:
+        pytest.fail("one heir has nearly all values")
