@@ -60,3 +60,12 @@ A profile of 2,048 blocks out of 2,560, with values of 16 KiB, took 3.3 s: 0.2 s
 | With that, two to four threads that each load and store ([the patch](one-order-of-victims/lanes.patch)) | 2.6 to 2.7 s. On the slow link, 128 blocks took 4.4 s and not 4.8. Dropped |
 
 The wrong guess was that the copy waited for round trips. It seems bound by the device's work for each run. Left to try: loading a sparse block in one run, and keeping the free runs out of their trees while a large debt evicts, which is a third of that phase. Placing values by age would not help this case, since they are used in random order.
+
+## Checks under load
+
+The trial's load test left two results untraced: in one run 2.5% of the gets of values in use missed, and in another 31 deletes found nothing. Its flood can turn the cache over within a second, and it never set a missed value again. It was changed to ask, at each such event, whether any older value still stood. With no stalls there was no event. With the reader and the deleter held for 2 s now and then, there were 199 misses and 33 empty deletes, and no older value was left at any. So both are what a stalled user meets in a correct order. The trial's own runs kept no record that could confirm it.
+
+A checker of recorded calls, on a full pool of 384 blocks, found no breach of the order in three seeds, with no faults or with gentle ones. It reported a few failed sets. The three that were looked at were each a `set_prefix` whose page another user deleted during the call, which it no longer counts. The seed with faults also showed two things that are not traced:
+
+- Three values under a floor were lost as their host left, while another host and a device were being drained and a third's agent was killed.
+- Fourteen gets of private values missed at once, with no fault on their way. The one that was shown came 0.13 s after its keeper's pause of 8 s, during a device's drain.
