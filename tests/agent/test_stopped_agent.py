@@ -37,7 +37,7 @@ def test_so_is_the_last_worker_of_its_host(configure):
         pytest.fail(f"it took {took:.1f} s")
 
 
-@pytest.mark.xfail(reason="no device can tell it from the next test's worker", raises=AssertionError)
+@pytest.mark.xfail(reason="no device can tell it from the next test's worker", raises=pytest.fail.Exception)
 def test_a_worker_that_dies_while_nothing_else_of_its_host_runs_is_swept_within_a_second(configure):
     cluster = configure(transport="tcp").start()
     dying, staying = cluster.spawn_worker(0), cluster.spawn_worker(0)
@@ -46,7 +46,8 @@ def test_a_worker_that_dies_while_nothing_else_of_its_host_runs_is_swept_within_
     with paused(staying):
         cluster.agents[0].stop()
         dying.kill()
-        assert watch(lambda: cluster.status()["owned"] == kept, 1)
+        if not watch(lambda: cluster.status()["owned"] == kept, 1):
+            pytest.fail("the dead worker keeps its blocks")
 
 
 def test_a_paused_worker_whose_links_end_while_its_agent_is_stopped_keeps_its_claims(configure):

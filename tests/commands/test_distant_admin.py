@@ -91,10 +91,11 @@ def test_commands_do_not_call_a_very_distant_device_silent(one_cluster, from_afa
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="a link that is quiet for 1 s is taken for dead", raises=AssertionError)
+@pytest.mark.xfail(reason="a link that is quiet for 1 s is taken for dead", raises=pytest.fail.Exception)
 def test_a_round_trip_of_3_s_is_no_silence(from_afar, monkeypatch):
     monkeypatch.setitem(globals(), "ONE_WAY", 1.5)
-    assert from_afar("status", check=False).returncode == 0
+    if from_afar("status", check=False).returncode != 0:
+        pytest.fail("the device is taken for silent")
 
 
 def test_a_missing_manager_is_still_named_over_a_distant_link(one_cluster, from_afar):

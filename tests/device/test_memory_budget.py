@@ -311,7 +311,7 @@ def test_a_device_says_again_where_its_memory_is_once_that_note_is_removed(confi
     assert str(memory) in note.read_text()
 
 
-@pytest.mark.xfail(reason="neither can read what the other has promised", raises=AssertionError)
+@pytest.mark.xfail(reason="neither can read what the other has promised", raises=pytest.fail.Exception)
 def test_devices_that_cannot_see_each_other_divide_their_cgroup(configure, cgroup):
     first, second = (pool_in_a_cgroup(configure, cgroup) for _ in range(2))
     argv = second.devices[0].argv

@@ -12,7 +12,7 @@ from evicting import Evicting
 pytestmark = pytest.mark.release_only
 
 
-@pytest.mark.xfail(reason="only `evict` chooses the victims", raises=AssertionError)
+@pytest.mark.xfail(reason="only `evict` chooses the victims", raises=pytest.fail.Exception)
 def test_a_waiting_run_need_not_wait_for_a_cache_to_turn_over(configure):
     cluster = configure(size="16GiB").start()
     worker = cluster.connect(0)
@@ -25,7 +25,7 @@ def test_a_waiting_run_need_not_wait_for_a_cache_to_turn_over(configure):
     assert run.exception() is None
 
 
-@pytest.mark.xfail(reason="only the managers' key can move a quota's parts", raises=AssertionError)
+@pytest.mark.xfail(reason="only the managers' key can move a quota's parts", raises=pytest.fail.Exception)
 def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster = configure(devices=4, size="16GiB").start()
     cluster.tenure("quota", 0, "1GiB")
