@@ -318,7 +318,8 @@ def test_devices_that_cannot_see_each_other_divide_their_cgroup(configure, cgrou
     script = argv.index("-c") + 1
     argv[script] = f"mount -t tmpfs none /dev/shm && {argv[script]}"  # as in a container
     claim = first.start().connect(0).claim(160, timeout=30)
-    assert device_of(second.start())["capacity"] < 256 - len(claim.blocks)
+    if device_of(second.start())["capacity"] >= 256 - len(claim.blocks):
+        pytest.fail("both count on the same memory")
 
 
 def test_under_a_hard_limit_below_what_is_granted_a_write_fails_and_health_says_so(configure, cgroup):

@@ -22,7 +22,8 @@ def test_a_waiting_run_need_not_wait_for_a_cache_to_turn_over(configure):
         while not run.done():
             cache.put(4)
             time.sleep(0.01)
-    assert run.exception() is None
+    if run.exception() is not None:
+        pytest.fail(f"the run ended with {run.exception()!r}")
 
 
 @pytest.mark.xfail(reason="only the managers' key can move a quota's parts", raises=pytest.fail.Exception)
@@ -30,4 +31,5 @@ def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster = configure(devices=4, size="16GiB").start()
     cluster.tenure("quota", 0, "1GiB")
     cluster.managers[0].stop()
-    assert isinstance(cluster.connect(0).claim_many([200])[0], tenure.Claim)
+    if not isinstance(cluster.connect(0).claim_many([200])[0], tenure.Claim):
+        pytest.fail("the claim is refused")
