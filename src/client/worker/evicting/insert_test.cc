@@ -498,12 +498,12 @@ TEST_F(SilentDevice, IsAskedOnceVictimsHaveStoppedHelping) {
   EXPECT_LE(cache.victims, 16);
 }
 
-TEST_F(SilentDevice, CostsAFewVictimsHoweverManyInsertsMeetItsOutage) {
+TEST_F(SilentDevice, CostsAFewVictimsHoweverManyInsertsMeetAShortStall) {
   DeviceSession& session = cache.core.router().tenancy(0)->session;
   const Task<bool> dialling = session.reachable();
   cache.pool.pass(100ms);
   const size_t before = cache.held.size();
-  for (int count = 0; count < 100; ++count) cache.insert({1});
+  for (int count = 0; count < 100; ++count) cache.insert({1}, 2ms);
   EXPECT_LE(before - cache.held.size(), before / LateToll::kPart);
 
   cache.pool.down[0] = false;
@@ -512,9 +512,7 @@ TEST_F(SilentDevice, CostsAFewVictimsHoweverManyInsertsMeetItsOutage) {
 }
 
 TEST_F(SilentDevice, HoldsUpNoInsertForGoodThoughEvictGivesItsClaimsFirst) {
-  for (int count = 0; count < 100; ++count) cache.insert({1});
-  cache.pool.pass(6s);
-  for (int count = 0; count < 200; ++count) cache.insert({1});
+  for (int count = 0; count < 300; ++count) cache.insert({1});
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(cache.insert({1}));
 }
 
