@@ -40,3 +40,8 @@ It found no check of owners, leaks or wrong bytes loosened, and no new test that
 | `…OnlyOneOfTwoServersAtOneAddress…` demands that the second server grants | **Not mended** |
 | Expected failures that accept any `AssertionError` | **Five of six remain:** the distant command, the cgroup, the paused sibling, and both in `test_open_room.py` |
 | CI runs no long test | **Unchanged.** So it skips all of `test_namespace_faults.py`, `test_namespace_history.py` and `test_open_evictions.py`, with the tests of several fixes |
+
+## After that review
+
+- `SilentDevice.CostsAFewVictims…`, which is new since 0.6.0, now bounds the victims only for a short stall. It had demanded what `test_a_cache_goes_on_storing_while_a_device_is_away` forbids, and that one is unchanged. So the bound for a whole outage is narrower than was wanted, which the known issues say. A model that wrote neither has read the change.
+- Five expected failures accept only `pytest.fail`, where they took any `AssertionError`. Nobody but their author has read that change.
