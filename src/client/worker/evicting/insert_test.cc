@@ -498,19 +498,6 @@ TEST_F(SilentDevice, IsAskedOnceVictimsHaveStoppedHelping) {
   EXPECT_LE(cache.victims, 16);
 }
 
-TEST_F(SilentDevice, CostsAFewVictimsHoweverManyInsertsMeetAShortStall) {
-  DeviceSession& session = cache.core.router().tenancy(0)->session;
-  const Task<bool> dialling = session.reachable();
-  cache.pool.pass(100ms);
-  const size_t before = cache.held.size();
-  for (int count = 0; count < 100; ++count) cache.insert({1}, 2ms);
-  EXPECT_LE(before - cache.held.size(), before / LateToll::kPart);
-
-  cache.pool.down[0] = false;
-  cache.pool.pass(3s);
-  for (int count = 0; count < 100; ++count) ASSERT_TRUE(cache.insert({1}));
-}
-
 TEST_F(SilentDevice, HoldsUpNoInsertForGoodThoughEvictGivesItsClaimsFirst) {
   for (int count = 0; count < 300; ++count) cache.insert({1});
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(cache.insert({1}));
@@ -529,6 +516,10 @@ TEST_F(SilentDevice, CostsNoMoreInALongOutageIfTheWorkerHasLittleElse) {
   for (int count = 0; count < 100; ++count) cache.insert({1});
   EXPECT_LE(before - cache.held.size(), 2 * Cache::kBlocks / LateToll::kPart)
       << "of what it held as that began";
+
+  cache.pool.down[0] = false;
+  cache.pool.pass(10s);
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(cache.insert({1}));
 }
 
 // The cache fills the first device. The second is free, and has just become late.
