@@ -43,5 +43,5 @@ It found no check of owners, leaks or wrong bytes loosened, and no new test that
 
 ## After that review
 
-- `SilentDevice.CostsAFewVictims…`, which is new since 0.6.0, now bounds the victims only for a short stall. It had demanded what `test_a_cache_goes_on_storing_while_a_device_is_away` forbids, and that one is unchanged. So the bound for a whole outage is narrower than was wanted, which the known issues say. A model that wrote neither has read the change.
+- `SilentDevice.CostsAFewVictims…`, which is new since 0.6.0, is gone with the part of the fix that it tested, and its check of the recovery is now in `CostsNoMoreInALongOutage…`. It had demanded what `test_a_cache_goes_on_storing_while_a_device_is_away` forbids, and that one is unchanged. So the bound for a whole outage is narrower than was wanted, which the known issues say. Nobody but its author has read that change.
 - Five expected failures accept only `pytest.fail`, where they took any `AssertionError`. Nobody but their author has read that change.

@@ -17,7 +17,7 @@ The scene now also judges the pool before the rival leaves, and fails 3 of 400 s
 | `Growth`: the last order's time | An order | The next. It counts as 1 s at most |
 | `Growth`: the ceiling, failed devices | A refusal, a share, a lost race | Ample room, 250 ms with no insert, the next look around |
 | `Lateness` | An overdue reply | Probes, every 250 ms. **Before, never at over 25 ms** |
-| `LateToll` | Late victims | The end of that lateness or tenancy; 500 ms, if it has blocks elsewhere |
+| `LateToll` | Late victims | The end of that lateness or tenancy; having an eighth of its blocks elsewhere |
 | `DeviceChoice`: refusals, congestion | A refusal, a slow look | 1 s; a probe after 1 s |
 | `Search`: free blocks, the look's time | A look | The figures, a probe once it is 1 s old and needed, the looks around with no manager |
 | The device's capacity | The agent's grant, a look | The same. While the two differ, it is loaded again |
